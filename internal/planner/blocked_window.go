@@ -22,10 +22,11 @@ func getNextReviewTime(now int64, task *ledgerpb.Task) int64 {
 	return now + delay
 }
 
-// isWindowBlocked reports whether an instance that no eviction removes in time holds some of the footprint of the task's window.
+// isWindowBlocked reports whether an instance that no eviction removes in time holds some of the footprint of the task's window at its start. A later window waits for the task instead.
 func (p *Planner) isWindowBlocked(now int64, task *ledgerpb.Task) bool {
 	cell, occupation := p.state.Cell(task.Cell), ledger.GetOccupation(task, task.Cell)
 	occupation.Start = max(now, occupation.Start)
+	occupation.End = min(occupation.End, occupation.Start+1)
 	if shortfall, _ := cell.Timeline.FindConflict(occupation); !shortfall.IsFound() {
 		return false
 	}

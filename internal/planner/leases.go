@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 
@@ -124,7 +125,7 @@ func (p *Planner) limitLeasesToQuotas(transaction *ledgerpb.Transaction) {
 }
 
 // listQuotaExpiries yields each lease of owner that outlasts the unused power quota after transaction, and when it must end.
-// A reservation leaves its quota unused until it begins.
+// A reservation leaves its quota unused until it begins. A firm lease that has power goes before the others.
 func (p *Planner) listQuotaExpiries(transaction *ledgerpb.Transaction, owner *tenant) iter.Seq2[*ledgerpb.Task, int64] {
 	return func(yield func(*ledgerpb.Task, int64) bool) {
 		if owner.quota.Total[ledger.QuotaPower] == ledger.UnlimitedQuota {
@@ -156,7 +157,13 @@ func (p *Planner) listQuotaExpiries(transaction *ledgerpb.Transaction, owner *te
 			}
 		}
 		tasks = slices.DeleteFunc(tasks, func(task *ledgerpb.Task) bool { return !leasesQuota(task) })
-		slices.SortFunc(tasks, preemption.CompareOccupants)
+		keepsQuota := func(task *ledgerpb.Task) bool {
+			old := p.state.Task(task.Id)
+			return preemption.HasFirmLease(task) && ledger.IsStarted(old) && lifecycle.GetReservationEnd(old) > now
+		}
+		slices.SortFunc(tasks, func(a, b *ledgerpb.Task) int {
+			return cmp.Or(lifecycle.CompareBools(keepsQuota(b), keepsQuota(a)), preemption.CompareOccupants(a, b))
+		})
 		for _, task := range tasks {
 			use := timeline.Grant{Start: now, End: lifecycle.GetReservationEnd(task), Load: timeline.Load{Power: task.Spec.Power}}
 			_, time := budget.FindShortfall(use)

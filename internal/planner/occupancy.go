@@ -105,7 +105,11 @@ func (p *Planner) checkVacancyOf(now int64, task *ledgerpb.Task, cell *cellEntry
 func isAwaitingSlot(cell *ledger.Cell) bool { return cell.HasMoreInstances(ledger.MaxTasksPerCell - 1) }
 
 // shouldAwaitVacancy reports whether the start of an advance reservation waits for the exit of its predecessor.
+// It does so instead of evicting a lease that was planned to stay, and so has not saved.
 func (p *Planner) shouldAwaitVacancy(now int64, task *ledgerpb.Task) bool {
 	_, isOccupied := p.checkVacancy(now, task)
+	if cell := p.state.Cell(task.Cell); cell.HasLeases() && !isOccupied {
+		isOccupied = ledger.GetExclusiveFootprint(ledger.GetInstanceFootprint(task.Spec)).FindShortfall(cell.GetVacancy()).IsFound()
+	}
 	return isOccupied && now+vacancyPollInterval < min(task.Reservation[0].Start+maxVacancyDelay, lifecycle.GetReservationEnd(task), lifecycle.ComputeLatestStart(task)+lifecycle.ProfilePadding)
 }

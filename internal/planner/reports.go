@@ -51,12 +51,10 @@ func (p *Planner) recordProgress(now int64, cellName string, report *ledgerpb.Pr
 		return p.committer.CommitResult(p.committer.NewTransaction(now, task), commit.EmptyResult)
 	}
 	if ledger.IsOverrunning(task) {
-		transaction := p.committer.NewTransaction(now, task)
 		if task.Lease == nil || ledger.IsBorrowing(task) {
 			preemption.RequestLease(now, task)
-			transaction.Tasks = append(transaction.Tasks, p.postponeWindowForSave(now, old, task)...)
 		}
-		return p.committer.CommitResult(transaction, commit.EmptyResult)
+		return p.committer.CommitResult(p.committer.NewTransaction(now, task), commit.EmptyResult)
 	}
 	if task.ExtraWork > old.ExtraWork && !p.limitExtension(task, task.WorkDone/task.Spec.Power) {
 		return p.suspendForQuota(now, task)

@@ -1,10 +1,8 @@
 package planner
 
 import (
-	"fmt"
 	"testing"
 
-	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
@@ -176,11 +174,9 @@ func TestJobGetsItsGracePeriodAlthoughAPostponedJobResumesAsItBeginsToOverrun(t 
 
 	s.awaitSave("other/job", 12*second)
 
-	var violation error
 	if task := s.tasks["other/job"]; lifecycle.GetReservationEnd(task) < task.Move.StartedAt+task.Spec.StopGracePeriod {
-		violation = fmt.Errorf("task = %v, expected power for its grace period", task)
+		t.Errorf("task = %v, expected power for its grace period", task)
 	}
-	require.ExpectedFailure(t, "eviction-omits-save", violation)
 }
 
 func TestTaskThatFitsOnlyALittleLaterWaitsThatLongForASave(t *testing.T) {
@@ -218,11 +214,10 @@ func TestCriticalTaskWithSlackWaitsUntilAJobThatLacksQuotaCanHandleItsStopSignal
 
 	s.submit("other/large", 100, 10*second, 2*minute, asCritical, withMemory(cellMemory), onPlatform("p0"))
 
-	var violation error
-	if task := s.tasks["job"]; task.Epoch > 1 {
-		violation = fmt.Errorf("task = %v, expected a save once its quota has returned", task)
-	}
-	require.ExpectedFailure(t, "eviction-omits-save", violation)
+	s.awaitSave("job", 6*second)
+	s.handOff("job", minute)
+	s.advance(second)
+	s.expectFirstInstanceRunning("other/large")
 }
 
 func TestStartWaitsForTheSaveOfALeaseWhileAJobOutlastsItsReservation(t *testing.T) {
@@ -311,9 +306,6 @@ func TestWindowWithSlackWaitsForTheSaveOfALeaseThatAnExtensionDisplaces(t *testi
 
 	s.advanceOverruns(longRunTime, 11*second)
 
-	var violation error
-	if task := s.tasks["job"]; task.Epoch > 1 {
-		violation = fmt.Errorf("task = %v, expected a save time before its eviction", task)
-	}
-	require.ExpectedFailure(t, "eviction-omits-save", violation)
+	s.expectFirstInstanceRunning("job")
+	s.expectSave("job")
 }

@@ -174,6 +174,12 @@ func (p *Planner) continueUntilEviction(now int64, task *ledgerpb.Task) bool {
 	}
 	demand := p.newCellDemand(now, task, cell)
 	demand.End, demand.Work = task.Spec.Deadline, min(demand.Work, computeWork(task.Spec, releaseAt-now))
+	if p.isAwaitedToSave(now, task) {
+		if lifecycle.GetReservationEnd(task) >= now+task.Spec.StopGracePeriod {
+			return false
+		}
+		demand.Work = min(demand.Work, computeWork(task.Spec, task.Spec.StopGracePeriod+lifecycle.ProfilePadding))
+	}
 	profile, found := p.fitAfterSaves(now, task, cell, demand)
 	if !found || profile[0].Start >= releaseAt || profile[0].Start > now && ledger.FindSegment(task.Reservation, now) != nil {
 		return false
@@ -191,4 +197,12 @@ func (p *Planner) continueUntilEviction(now int64, task *ledgerpb.Task) bool {
 	lifecycle.ReplaceProfile(now, task, preemption.TruncateProfile(profile, min(runEnd, releaseAt)))
 	lifecycle.DecideTask(now, task, preemption.GetClaim(task).Report)
 	return true
+}
+
+// isAwaitedToSave reports whether the beneficiary of the task's scheduled eviction may be waiting only for its job to handle
+// its stop signal. The job then uses any power only for that, and its handoff lets the window begin early.
+func (p *Planner) isAwaitedToSave(now int64, task *ledgerpb.Task) bool {
+	beneficiary := p.state.Task(task.Eviction.BeneficiaryId)
+	return ledger.SavesOnStopSignal(task) && beneficiary != nil && beneficiary.Spec.EarliestStart <= now &&
+		task.Eviction.ReleaseAt <= now+preemption.MinPowerWait+p.estimateSaveTime(task)
 }

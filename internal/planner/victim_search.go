@@ -118,6 +118,11 @@ type planHost struct {
 	preemptor *tenant
 }
 
+// NewHost implements preemption.Planner.
+func (p *Planner) NewHost(cell *ledger.Cell) preemption.Host {
+	return &planHost{planner: p, cell: p.fleet.cells.Get(cell.Name)}
+}
+
 func (h *planHost) NewDemand(now int64, task *ledgerpb.Task) timeline.Demand {
 	return h.planner.newCellDemand(now, task, h.cell)
 }
@@ -160,6 +165,11 @@ func (h *planHost) FitIncoming(now int64, task *ledgerpb.Task, budget *timeline.
 
 func (h *planHost) AddStopReserve(now int64, task *ledgerpb.Task, budget *timeline.Timeline, demand *timeline.Demand, profile []timeline.Grant) {
 	h.planner.addStopReserve(now, task, h.cell, budget, demand, profile)
+}
+
+func (h *planHost) ReplaceWindow(now int64, task *ledgerpb.Task, profile []timeline.Grant) {
+	task.Reservation, task.StorageCells = lifecycle.ToSegments(profile), nil
+	h.planner.replicas.ReserveStorage(now, task, nil)
 }
 
 func (h *planHost) AddCost(cost int64) { h.planner.committer.AddCost(cost) }

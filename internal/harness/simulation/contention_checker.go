@@ -210,7 +210,7 @@ func (c *contentionChecker) isOverrunning(instance *job) bool {
 func (c *contentionChecker) mayShortenSave(other *ledgerpb.Task, stopped *job) bool {
 	task := c.shard.liveTasks[stopped.task.Id]
 	hasLeaseRank := c.isOverrunning(stopped) || task.Lease != nil
-	if hasLeaseRank && !c.shard.hasReservation(other) {
+	if hasLeaseRank && !c.shard.hasReservation(other) && other.Move.GetTarget() != stopped.task.Cell {
 		return false
 	}
 	history := c.histories[other.Id]

@@ -155,10 +155,9 @@ func (c *Plan) countEvictions() {
 	}
 }
 
-// findVacancyEnd returns until when a running candidate can stay without taking memory or devices that are reserved for another task.
-func (c *Plan) findVacancyEnd(candidate *candidateTask) int64 {
-	occupation := c.getOccupation(candidate)
-	_, end := c.budget.FindShortfall(timeline.Grant{Start: max(c.now, occupation.End), End: timeline.Forever, Load: ledger.GetExclusiveFootprint(occupation.Load)})
+// findVacancyEnd returns until when an instance with occupation can stay without taking memory or devices that budget reserves for another task.
+func findVacancyEnd(now int64, budget *timeline.Timeline, occupation timeline.Grant) int64 {
+	_, end := budget.FindShortfall(timeline.Grant{Start: max(now, occupation.End), End: timeline.Forever, Load: ledger.GetExclusiveFootprint(occupation.Load)})
 	return end
 }
 

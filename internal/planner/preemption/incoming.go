@@ -135,6 +135,10 @@ func (c *Plan) classifyCandidates(task *ledgerpb.Task, start int64, level Level)
 	for index := range c.candidates {
 		candidate := &c.candidates[index]
 		candidate.rank = c.host.ComputeRank(candidate.task, task)
+		if candidate.rank != ledger.RankLease && c.Rank != ledger.RankCritical && candidate.task.Tenant == task.Tenant && candidate.task.Spec.Priority >= task.Spec.Priority {
+			// Each is ranked without its own usage, which would let the larger one evict the smaller.
+			candidate.rank = max(candidate.rank, c.Rank)
+		}
 		candidate.setPermissions(c.now, task, c.Rank, level)
 		candidate.canEvict = candidate.canLoseProfile && !ledger.HasJobExited(candidate.task)
 		isProtected := candidate.rank == ledger.RankCritical || ledger.IsBeyondShare(c.Rank) && !ledger.IsBeyondShare(candidate.rank)

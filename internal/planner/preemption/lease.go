@@ -34,9 +34,9 @@ func RequestLease(now int64, task *ledgerpb.Task) {
 	task.Lease, task.Reservation = lease, nil
 }
 
-// hasFirmLease reports whether the task has a lease whose end without notice would discard work of its job.
+// HasFirmLease reports whether the task has a lease whose end without notice would discard work of its job.
 // A firm lease has no lent power, which its owner can reclaim at once, and yields nothing to another lease.
-func hasFirmLease(task *ledgerpb.Task) bool {
+func HasFirmLease(task *ledgerpb.Task) bool {
 	return task.Lease != nil && !ledger.IsBorrowing(task) && (task.Spec.ForbidSuspension || ledger.SavesOnStopSignal(task))
 }
 
@@ -44,7 +44,7 @@ func hasFirmLease(task *ledgerpb.Task) bool {
 func (r *reconciliation) allotFirmPower(state *ledger.State) {
 	var lessees []*occupant
 	for index := range r.occupants {
-		if o := &r.occupants[index]; hasFirmLease(o.task) {
+		if o := &r.occupants[index]; HasFirmLease(o.task) {
 			r.allotPower(o, ledger.GetProfile(state.Task(o.task.Id)))
 			r.budget.AddProfile(o.profile)
 			lessees = append(lessees, o)
@@ -70,7 +70,7 @@ func (r *reconciliation) allotSparePower() {
 		switch o := &r.occupants[index]; {
 		case ledger.IsBorrowing(o.task):
 			r.allotBorrowedPower(o)
-		case o.task.Lease != nil && !hasFirmLease(o.task):
+		case o.task.Lease != nil && !HasFirmLease(o.task):
 			r.allotPower(o, o.task.Lease.Segments)
 			r.addLease(o)
 		}
@@ -92,7 +92,7 @@ func (r *reconciliation) allotPower(o *occupant, segments []*ledgerpb.Segment) {
 				grant.End = min(grant.End, steps[index+1].Start)
 			}
 			needed := grant.Load
-			if !hasFirmLease(task) {
+			if !HasFirmLease(task) {
 				needed = ledger.GetNeededLoad(task, needed)
 			}
 			if shortfall := needed.FindShortfall(free); shortfall.IsFound() {

@@ -46,6 +46,8 @@ type Host interface {
 	FitIncoming(now int64, task *ledgerpb.Task, budget *timeline.Timeline, demand *timeline.Demand, needsCopies bool) ([]timeline.Grant, bool)
 	// AddStopReserve lengthens profile, which budget contains, by the time that the task needs for its stop signal.
 	AddStopReserve(now int64, task *ledgerpb.Task, budget *timeline.Timeline, demand *timeline.Demand, profile []timeline.Grant)
+	// ReplaceWindow gives task, a new record with an advance reservation on the cell, profile and the storage for it.
+	ReplaceWindow(now int64, task *ledgerpb.Task, profile []timeline.Grant)
 	// AddCost counts work in the unit of commit.TickCost.
 	AddCost(cost int64)
 }
@@ -189,7 +191,7 @@ func (c *Plan) resolveOvercommit() bool {
 	}
 	for _, isRunning := range []bool{true, false} {
 		for _, candidate := range slices.Backward(conflicting) {
-			if candidate.isChanged && candidate.isRunning == isRunning {
+			if candidate.isChanged && candidate.isRunning == isRunning && candidate.eviction == nil {
 				c.restoreCandidate(candidate)
 			}
 		}

@@ -33,7 +33,7 @@ func (c *Plan) newCandidateDemand(candidate *candidateTask, finishMargin int64) 
 	demand := c.host.NewDemand(c.now, candidate.task)
 	demand.End -= finishMargin
 	if ledger.HasExclusiveFootprint(candidate.task.Spec) && len(c.Incoming) > 0 {
-		demand.End = min(demand.End, c.findVacancyEnd(candidate))
+		demand.End = min(demand.End, findVacancyEnd(c.now, &c.budget, c.getOccupation(candidate)))
 	}
 	return demand
 }

@@ -22,6 +22,8 @@ type reconciliation struct {
 	// windows are the advance reservations on the cell, in order of start.
 	windows   []claimant
 	occupants []occupant
+	// indefiniteFootprint is that of the other instances whose reservation does not cover their work.
+	indefiniteFootprint timeline.Load
 	// lenders are the tasks whose reservation has power that they do not need.
 	lenders []*ledgerpb.Task
 	// devices has the instances without a lease, and then the leases that stay.
@@ -46,14 +48,21 @@ type occupant struct {
 	powerClaim Claim
 }
 
+// Planner is what ReconcileCell needs of the planner.
+type Planner interface {
+	Link
+	// NewHost returns the Host of a plan for cell.
+	NewHost(cell *ledger.Cell) Host
+}
+
 // ReconcileCell completes a transaction that changes the limits or the tasks of cell. It shortens the leases to
 // what the reservations leave, evicts the revocable instances whose footprint a reservation needs, cancels the
-// evictions that nothing needs any more, and sets the times of the others. It adds the tasks that it changes.
-func ReconcileCell(state *ledger.State, link Link, cell *ledger.Cell, transaction *ledgerpb.Transaction) {
+// evictions that nothing needs any more, and sets the times of the others, for whose saves it may postpone reservations. It adds the tasks that it changes.
+func ReconcileCell(state *ledger.State, planner Planner, cell *ledger.Cell, transaction *ledgerpb.Transaction) {
 	now := transaction.Time
 	isRevocableHere := func(task *ledgerpb.Task) bool { return ledger.IsRevocable(task) && task.Cell == cell.Name }
 	if cell.HasRevocableInstances() || slices.ContainsFunc(transaction.Tasks, isRevocableHere) {
-		for _, o := range allotCell(state, cell, transaction) {
+		for _, o := range reserveSaves(state, planner, cell, transaction).occupants {
 			if slices.Contains(transaction.Tasks, o.task) {
 				o.reviseTask(now, state.Task(o.task.Id), o.task)
 			} else if task := lifecycle.CopyTask(o.task); o.reviseTask(now, o.task, task) {
@@ -61,12 +70,12 @@ func ReconcileCell(state *ledger.State, link Link, cell *ledger.Cell, transactio
 			}
 		}
 	}
-	scheduleEvictions(link, now, cell, transaction.Tasks)
+	scheduleEvictions(planner, now, cell, transaction.Tasks)
 }
 
 // ListLeaseVictims returns the leased instances of cell that transaction would fence or signal. It changes nothing.
 func ListLeaseVictims(state *ledger.State, cell *ledger.Cell, transaction *ledgerpb.Transaction) (victims []Victim) {
-	for _, o := range allotCell(state, cell, transaction) {
+	for _, o := range allotCell(state, cell, transaction).occupants {
 		fenceTime := o.releaseAt
 		if o.task.Spec.ForbidSuspension {
 			fenceTime = min(fenceTime, getEnd(o.profile))
@@ -88,16 +97,25 @@ func FindFootprintEnd(state *ledger.State, cell *ledger.Cell, now int64, task *l
 	return occupants[slices.IndexFunc(occupants, func(o occupant) bool { return o.task == task })].releaseAt
 }
 
-// allotCell returns the occupants of cell after transaction. Each gets what the reservations and the occupants before it leave.
-func allotCell(state *ledger.State, cell *ledger.Cell, transaction *ledgerpb.Transaction) []occupant {
+// allotCell returns cell after transaction. Each occupant gets what the reservations and the occupants before it leave.
+func allotCell(state *ledger.State, cell *ledger.Cell, transaction *ledgerpb.Transaction) *reconciliation {
 	r := allotFootprints(state, cell, transaction)
 	r.allotFirmPower(state)
 	r.allotSparePower()
-	return r.occupants
+	return r
 }
 
 // allotFootprints is allotCell without the power of the leases.
 func allotFootprints(state *ledger.State, cell *ledger.Cell, transaction *ledgerpb.Transaction) *reconciliation {
+	r := newReconciliation(state, cell, transaction)
+	for index := range r.occupants {
+		r.allotFootprint(&r.occupants[index])
+	}
+	return r
+}
+
+// newReconciliation returns cell after transaction, with nothing allotted to its occupants.
+func newReconciliation(state *ledger.State, cell *ledger.Cell, transaction *ledgerpb.Transaction) *reconciliation {
 	r := &reconciliation{now: transaction.Time, cell: cell, vacancy: cell.GetVacancy(), devices: make(ledger.DeviceTable, cell.Record.Agent.GetDevices().GetCount())}
 	r.budget.CopyFrom(&cell.Timeline, r.now)
 	for _, record := range transaction.Cells {
@@ -124,9 +142,6 @@ func allotFootprints(state *ledger.State, cell *ledger.Cell, transaction *ledger
 		return cmp.Or(cmp.Compare(a.start, b.start), cmp.Compare(a.task.Id, b.task.Id))
 	})
 	slices.SortFunc(r.occupants, func(a, b occupant) int { return CompareOccupants(a.task, b.task) })
-	for index := range r.occupants {
-		r.allotFootprint(&r.occupants[index])
-	}
 	return r
 }
 
@@ -193,6 +208,8 @@ func (r *reconciliation) addTask(task *ledgerpb.Task) {
 		r.budget.RemoveGrant(ledger.GetOccupation(task, name))
 		r.vacancy = r.vacancy.Plus(ledger.GetInstanceFootprint(task.Spec))
 		r.occupants = append(r.occupants, occupant{task: task})
+	} else if task.Cell == name && ledger.IsStarted(task) && lifecycle.ComputeUncoveredWork(task) > 0 {
+		r.indefiniteFootprint = r.indefiniteFootprint.Plus(ledger.GetExclusiveFootprint(ledger.GetOccupation(task, name).Load))
 	}
 	if !ledger.HasAdvanceReservation(task) {
 		return

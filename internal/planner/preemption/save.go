@@ -20,8 +20,8 @@ const (
 	ReservedSlack = 2_000
 	// minInitialRun is the least run of a restarted instance that still leaves its whole grace period.
 	minInitialRun = 1_000
-	// minPowerWait is the least time for which a task waits until a suspended lease has the power for its stop signal.
-	minPowerWait = 60_000
+	// MinPowerWait is the least time for which a task waits until a suspended job has the power for its stop signal.
+	MinPowerWait = 60_000
 	// maxInitialRun bounds how long a restarted instance runs before a save whose time has already come.
 	maxInitialRun = 5_000
 )
@@ -73,13 +73,15 @@ type Victim struct {
 }
 
 // FindSaveEnd returns the time until which task must wait so that each of victims gets its whole save time, or 0 if each does.
-// A suspended lease that saves only on its stop signal first needs power. A task that is not critical waits for that as long as the unsaved work took.
+// A suspended job that saves only on its stop signal first needs power. A task waits MinPowerWait for that, or, unless it is critical, as long as the unsaved work took.
 func FindSaveEnd(link Link, now int64, task *ledgerpb.Task, victims []Victim) (saveEnd int64) {
 	for _, victim := range victims {
-		if job := victim.Task; victim.IsFenced && job.Lease != nil && ledger.SavesOnStopSignal(job) && job.Phase == ledger.PhaseActive && !CanSave(now, job) &&
-			task.Spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL {
+		if job := victim.Task; victim.IsFenced && ledger.SavesOnStopSignal(job) && job.Phase == ledger.PhaseActive && FindSaveStart(now, job) == timeline.Forever {
 			unsavedTime := lifecycle.EstimateLostWork(now, job, lifecycle.InterruptionFence) / job.Spec.Power
-			if end := now + max(minPowerWait, unsavedTime) + ComputeSaveTime(link, job, ledger.EstimateStateBytes(job)); end > victim.ReleaseAt && unsavedTime > 0 {
+			if task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL {
+				unsavedTime = min(unsavedTime, MinPowerWait)
+			}
+			if end := now + max(MinPowerWait, unsavedTime) + ComputeSaveTime(link, job, ledger.EstimateStateBytes(job)); end > victim.ReleaseAt && unsavedTime > 0 {
 				saveEnd = max(saveEnd, end)
 			}
 		}

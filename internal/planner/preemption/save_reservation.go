@@ -1,0 +1,115 @@
+package preemption
+
+import (
+	"slices"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
+)
+
+// A task that gets a reservation waits for the saves of its victims. But a claim on a revocable instance can also arise
+// from reservations that already exist: when a job begins to overrun, or another is slowed or extended. So whichever
+// transaction would shorten a save also postpones the reservations that are in its way, as far as their slack allows.
+
+// shortSave is what an occupant needs beyond its allotment to save its state. A grant that it does not need is empty.
+type shortSave struct {
+	occupant         *occupant
+	footprint, power timeline.Grant
+}
+
+// listShortSaves returns the saves for which the allotment leaves less than they need, and less than they have in state.
+func (r *reconciliation) listShortSaves(state *ledger.State, link Link) (saves []shortSave) {
+	var stateBytes int64
+	for _, o := range r.occupants {
+		if o.releaseAt != timeline.Forever && o.task.Spec.Exec != nil {
+			stateBytes += ledger.EstimateStateBytes(o.task)
+		}
+	}
+	for index := range r.occupants {
+		o := &r.occupants[index]
+		task, old := o.task, state.Task(o.task.Id)
+		isNewInstance := old.GetEpoch() != task.Epoch || old.Lease == nil && task.Lease.GetIsInitial()
+		if o.footprintClaim == (Claim{}) && o.powerClaim == (Claim{}) || o.releaseAt == 0 || isNewInstance {
+			continue
+		}
+		start := FindSaveStart(r.now, task)
+		if start == timeline.Forever {
+			continue
+		}
+		save := shortSave{occupant: o}
+		if o.releaseAt < GetReleaseTime(old) {
+			end := min(start+ComputeSaveTime(link, task, stateBytes), GetReleaseTime(old), task.Spec.Deadline)
+			save.footprint = timeline.Grant{Start: max(r.now, o.releaseAt), End: end, Load: ledger.GetInstanceFootprint(task.Spec)}
+		}
+		if task.Lease != nil && ledger.SavesOnStopSignal(task) {
+			demand := timeline.Demand{Load: lifecycle.GetLoad(task.Spec)}
+			end := min(start+task.Spec.StopGracePeriod, lifecycle.GetReservationEnd(task), task.Lease.ExpiresAt)
+			save.power = timeline.Grant{Start: max(r.now, start, getEnd(o.profile)), End: end, Load: demand.ScaleLoad(task.Spec.MinPower)}
+		}
+		if save.getMissingTime() > 0 {
+			saves = append(saves, save)
+		}
+	}
+	return saves
+}
+
+// getMissingTime returns the milliseconds of footprint and of power that the save lacks.
+func (s shortSave) getMissingTime() int64 {
+	return max(0, s.footprint.End-s.footprint.Start) + max(0, s.power.End-s.power.Start)
+}
+
+func sumMissingTime(saves []shortSave) (sum int64) {
+	for _, save := range saves {
+		sum += save.getMissingTime()
+	}
+	return sum
+}
+
+// reserveSaves is allotCell, but first adds to transaction the postponements that lengthen a save which it would shorten.
+// If the reservations lack the slack for the whole saves, it tries half of their time, and so on.
+func reserveSaves(state *ledger.State, planner Planner, cell *ledger.Cell, transaction *ledgerpb.Transaction) *reconciliation {
+	r := allotCell(state, cell, transaction)
+	saves := r.listShortSaves(state, planner)
+	var duration int64
+	for _, save := range saves {
+		duration = max(duration, save.footprint.End-r.now, save.power.End-r.now)
+	}
+	for ; len(saves) > 0 && duration > lifecycle.StartLead; duration /= 2 {
+		budget, taskCount := newReconciliation(state, cell, transaction).budget, len(transaction.Tasks)
+		budget.AddProfile(r.listHeldGrants(saves, r.now+duration))
+		budget.Remove(r.now+duration, timeline.Forever, r.indefiniteFootprint) // A window that waits for such a job may still be shifted.
+		transaction.Tasks = append(transaction.Tasks, shiftReservations(planner.NewHost(cell), r.now, cell, &budget, transaction.Tasks)...)
+		if len(transaction.Tasks) == taskCount {
+			continue
+		}
+		if task := saves[0].occupant.task; !slices.Contains(transaction.Tasks, task) {
+			// Only beside a revised instance does the ledger admit a window that waits for a footprint.
+			transaction.Tasks = append(transaction.Tasks, lifecycle.CopyTask(task))
+		}
+		if next := allotCell(state, cell, transaction); sumMissingTime(next.listShortSaves(state, planner)) < sumMissingTime(saves) {
+			return next
+		}
+		transaction.Tasks = transaction.Tasks[:taskCount]
+	}
+	return r
+}
+
+// listHeldGrants returns what the occupants have until end if they also get saves, and the footprint that any without a lease has later.
+func (r *reconciliation) listHeldGrants(saves []shortSave, end int64) (grants []timeline.Grant) {
+	for _, save := range saves {
+		grants = append(grants, TruncateProfile([]timeline.Grant{save.footprint, save.power}, end)...)
+	}
+	for _, o := range r.occupants {
+		footprint := timeline.Grant{Start: r.now, End: o.releaseAt, Load: ledger.GetInstanceFootprint(o.task.Spec)}
+		if o.task.Lease != nil {
+			footprint.End = min(footprint.End, end)
+		}
+		grants = append(grants, footprint)
+		if HasFirmLease(o.task) {
+			grants = append(grants, TruncateProfile(o.profile, end)...)
+		}
+	}
+	return slices.DeleteFunc(grants, func(grant timeline.Grant) bool { return grant.End <= grant.Start })
+}

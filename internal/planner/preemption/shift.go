@@ -1,0 +1,127 @@
+package preemption
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
+)
+
+// maxShiftRounds bounds how often the reservations are fitted again around one that cannot be postponed.
+const maxShiftRounds = 8
+
+// shift places the reservations of a cell again, in their present order. Each keeps its profile if that still fits.
+type shift struct {
+	host     Host
+	now      int64
+	cellName string
+	budget   timeline.Timeline
+}
+
+// shiftReservations returns the next revisions of the tasks that it postpones to make room in budget, which contains
+// all reservations of cell. Every task still finishes in time. Those of fixedTasks, and any without the slack, stay as they are.
+func shiftReservations(host Host, now int64, cell *ledger.Cell, budget *timeline.Timeline, fixedTasks []*ledgerpb.Task) []*ledgerpb.Task {
+	tasks := slices.DeleteFunc(slices.Collect(cell.Tasks()), func(task *ledgerpb.Task) bool {
+		return task.Cell != cell.Name || !canShift(now, task) || slices.ContainsFunc(fixedTasks, func(fixed *ledgerpb.Task) bool { return fixed.Id == task.Id })
+	})
+	slices.SortStableFunc(tasks, func(a, b *ledgerpb.Task) int {
+		return cmp.Or(cmp.Compare(findLastStart(now, a), findLastStart(now, b)), cmp.Compare(computeSlack(a), computeSlack(b)))
+	})
+	s := shift{host: host, now: now, cellName: cell.Name}
+	for range maxShiftRounds {
+		s.budget.CopyFrom(budget, now)
+		revisions, failedIndex := s.placeTasks(tasks)
+		if failedIndex < 0 {
+			return revisions
+		}
+		tasks = slices.Delete(tasks, failedIndex, failedIndex+1)
+	}
+	return nil
+}
+
+// canShift reports whether the task has a window, or a profile whose job loses nothing by a suspension.
+func canShift(now int64, task *ledgerpb.Task) bool {
+	if ledger.HasAdvanceReservation(task) {
+		return true
+	}
+	return len(task.Reservation) > 0 && task.Phase == ledger.PhaseActive && task.Eviction == nil && !task.Spec.ForbidSuspension &&
+		ledger.GetDispatch(task) == nil && lifecycle.ComputeUncoveredWork(task) == 0 && lifecycle.GetReservationEnd(task) > now
+}
+
+// findLastStart returns when the task's reservation begins its last uninterrupted run, or now if that is in progress.
+func findLastStart(now int64, task *ledgerpb.Task) int64 {
+	index := len(task.Reservation) - 1
+	for index > 0 && task.Reservation[index-1].End == task.Reservation[index].Start {
+		index--
+	}
+	return max(now, task.Reservation[index].Start)
+}
+
+func computeSlack(task *ledgerpb.Task) int64 {
+	return task.Spec.Deadline - lifecycle.GetReservationEnd(task)
+}
+
+// listShiftedGrants returns the part of the task's reservation that a postponement frees. An instance keeps its footprint.
+func (s *shift) listShiftedGrants(task *ledgerpb.Task) []timeline.Grant {
+	grants := lifecycle.AppendGrants(nil, task.Reservation, s.now)
+	if !ledger.IsStarted(task) {
+		occupation := ledger.GetOccupation(task, s.cellName)
+		occupation.Start = min(max(s.now, occupation.Start), occupation.End)
+		grants = append(grants, occupation)
+	}
+	return grants
+}
+
+// placeTasks returns the next revisions of the tasks that it postpones and -1, or the index of the first task that fits nowhere.
+func (s *shift) placeTasks(tasks []*ledgerpb.Task) (revisions []*ledgerpb.Task, failedIndex int) {
+	s.host.AddCost(1 + int64(len(tasks)/4))
+	for _, task := range tasks {
+		s.budget.RemoveProfile(s.listShiftedGrants(task))
+	}
+	for index, old := range tasks {
+		grants := s.listShiftedGrants(old)
+		var task *ledgerpb.Task
+		if shortIndex := slices.IndexFunc(grants, func(grant timeline.Grant) bool { return !s.budget.CanReserve(grant) }); shortIndex >= 0 {
+			if task = s.postponeTask(old); task == nil {
+				return nil, index
+			}
+			shortfall, _ := s.budget.FindShortfall(grants[shortIndex])
+			cause, _ := lifecycle.ToCause(shortfall)
+			lifecycle.DecideTask(s.now, task, cause)
+			revisions = append(revisions, task)
+		}
+		s.budget.AddProfile(grants)
+		if task != nil {
+			ledger.AddReservations(&s.budget, old, s.cellName, -1)
+			ledger.AddReservations(&s.budget, task, s.cellName, 1)
+		}
+	}
+	return revisions, -1
+}
+
+// postponeTask returns the next revision of old with a profile that fits the budget, or nil. It leaves the task ReservedSlack, or half of its slack.
+func (s *shift) postponeTask(old *ledgerpb.Task) *ledgerpb.Task {
+	s.host.AddCost(2)
+	task, demand := lifecycle.CopyTask(old), s.host.NewDemand(s.now, old)
+	demand.End = min(demand.End, old.Spec.Deadline-min(ReservedSlack, computeSlack(old)/2))
+	if ledger.IsStarted(old) {
+		demand.End = min(demand.End, findVacancyEnd(s.now, &s.budget, ledger.GetOccupation(old, s.cellName)))
+		profile, isFound := s.budget.Fit(&demand, nil)
+		if !isFound {
+			return nil
+		}
+		lifecycle.ReplaceProfile(s.now, task, profile)
+		return task
+	}
+	demand.Start = max(demand.Start, old.Reservation[0].Start)
+	profile, isFound := s.host.FitIncoming(s.now, old, &s.budget, &demand, true)
+	if !isFound {
+		return nil
+	}
+	s.host.AddStopReserve(s.now, task, &s.budget, &demand, profile)
+	s.host.ReplaceWindow(s.now, task, profile)
+	return task
+}
