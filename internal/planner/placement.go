@@ -8,6 +8,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
@@ -155,7 +156,7 @@ func (p *Planner) getBudget(now int64, task *ledgerpb.Task, cell *cellEntry) *ti
 	p.scratch.budget.CopyFrom(&cell.Timeline, now)
 	ledger.AddReservations(&p.scratch.budget, task, cell.name, -1)
 	if hasLeases {
-		cell.AddLeases(&p.scratch.budget, now)
+		preemption.AddPrecedingLeases(&p.scratch.budget, now, cell.Cell, task)
 	}
 	return &p.scratch.budget
 }

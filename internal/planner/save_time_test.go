@@ -1,8 +1,10 @@
 package planner
 
 import (
+	"fmt"
 	"testing"
 
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
@@ -308,4 +310,99 @@ func TestWindowWithSlackWaitsForTheSaveOfALeaseThatAnExtensionDisplaces(t *testi
 
 	s.expectFirstInstanceRunning("job")
 	s.expectSave("job")
+}
+
+func TestLaterWindowsShiftWithTheOneThatWaitsForASave(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("job", 100, 10*second, hour, mayOverrun, asCrashSafeProgram, withMemory(cellMemory), onPlatform("p0"))
+	start := s.now + 11500
+	s.submit("window", 100, 10*second, minute, withMemory(cellMemory), onPlatform("p0"), startingAt(start))
+	s.submit("next", 100, 10*minute, hour, withMemory(cellMemory), onPlatform("p0"), startingAt(start+11*second))
+
+	s.advanceEndless("job", 15*second)
+
+	s.expectFirstInstanceRunning("job")
+	s.expectReservedWindow("window", true)
+	s.expectReservedWindow("next", true)
+}
+
+func TestWindowAwaitsItsPredecessorInsteadOfEvictingALease(t *testing.T) {
+	const memory = cellMemory / 10 * 4
+	s := newTestShard(t, 3, 1)
+	s.submit("job", 100, second, hour, mayOverrun, asCrashSafeProgram, withMemory(memory), onPlatform("p0"))
+	s.advanceEndless("job", 5*second)
+	end := s.submit("predecessor", 100, 10*second, hour, asProgram, withMemory(memory), onPlatform("p0")).Reservation[0].End
+	s.submit("window", 100, minute, hour, withMemory(memory), onPlatform("p0"), startingAt(end))
+	s.advance(end - s.now)
+
+	s.advanceEndless("job", second)
+
+	s.expectFirstInstanceRunning("job")
+	s.expectFirstInstanceRunning("window")
+}
+
+func TestRenewedLeaseTakesNoQuotaFromALeaseThatNeedsASave(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.setQuota(&pb.Quota{Tenant: "default", RunningPower: 1000 * watt})
+	s.submit("earlier", 450, second, hour, mayOverrun, onPlatform("p0"))
+	s.advanceOverruns(longRunTime, 4*second)
+	s.submit("job", 800, 2*second, hour, mayOverrun, withoutSuspension, withGracePeriod(2*second), onPlatform("p1"))
+
+	s.advanceOverruns(longRunTime, 10*second)
+
+	s.expectFirstInstanceRunning("job")
+}
+
+func TestExtendedJobThatForbidsSuspensionIsThrottledWhileItsVictimSaves(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	end := s.submit("other/extended", 800, 10*second, hour, asCritical, withLongMaxDuration, withoutSuspension, withMinPower(100), onPlatform("p0")).Reservation[0].End
+	s.submit("job", 1600, 10*minute, hour, asBatch, asProgram, withoutSuspension, withGracePeriod(2*second), onPlatform("p0"), startingAt(end))
+	s.hasManualExits = true
+	s.advance(end - s.now - 50)
+
+	s.advanceOverruns(longRunTime, second)
+
+	s.expectSave("job")
+	expectEqual(t, "power of the saving job", s.sumPower("job"), 1600)
+}
+
+func TestCriticalWindowEvictsNoJobForALaterWindow(t *testing.T) {
+	const memory = cellMemory / 10 * 4
+	s := newTestShard(t, 1, 1)
+	end := s.submit("job", 100, 10*second, hour, asBatch, withLongMaxDuration, withMemory(memory)).Reservation[0].End
+	s.submit("critical", 100, minute, 73*second, asCritical, withMemory(memory), startingAt(end+second))
+	s.submit("later", 100, minute, hour, withMemory(memory), startingAt(end+3*second))
+
+	s.advanceOverruns(longRunTime, 12*second)
+
+	s.expectFirstInstanceRunning("critical")
+	expectEqual(t, "whether the job has an eviction", s.tasks["job"].Eviction != nil, false)
+}
+
+func TestOverrunStartsOnlyWhereItsFirmLeaseCanContinue(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("job", 1500, second, hour, mayOverrun, withGracePeriod(second), onPlatform("p0"))
+	s.advanceOverruns(longRunTime, 4*second)
+	s.submit("lessee", 600, second, hour, mayOverrun, withoutSuspension, onPlatform("p0"))
+	s.handOff("job", 3*second)
+	s.reportNeed("lessee", 300)
+
+	s.advanceOverruns(longRunTime, 10*second)
+
+	s.expectFirstInstanceRunning("lessee")
+	expectEqual(t, "epoch of the waiting overrun", s.tasks["job"].Epoch, 2)
+}
+
+func TestJobThatForbidsSuspensionSavesOnItsStopSignalAfterACut(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("job", 1000, minute, hour, asProgram, withoutSuspension, withGracePeriod(second), onPlatform("p0"))
+	s.advance(30 * second)
+
+	s.publish("p0-c0", 500)
+
+	var violation error
+	if task := s.tasks["job"]; task.Move == nil {
+		violation = fmt.Errorf("task = %v, expected a save", task)
+	}
+	require.ExpectedFailure(t, "stop-signal-needs-power", violation)
 }

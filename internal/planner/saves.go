@@ -68,10 +68,14 @@ func (p *Planner) delayPlanForSaves(now int64, plan *preemption.Plan, task *ledg
 	if plan.DroppedWork > 0 || cell.HasLeases() {
 		displaced = plan.ListRevisions()
 	}
-	saveEnd := preemption.FindSaveEnd(p, now, task, p.listVictims(now, task, cell.Cell, plan.Incoming, displaced))
-	preemption.DelayForSaves(now, task, saveEnd, func(start int64) bool {
+	victims := p.listVictims(now, task, cell.Cell, plan.Incoming, displaced)
+	preemption.DelayForSaves(now, task, preemption.FindSaveEnd(p, now, task, victims), func(start int64) bool {
 		delayed := p.newCellPlan(now, cell)
 		delayed.MayAwaitSlot = true
+		if isUninterruptibleOn(task, cell) {
+			delayed.KeepPowerOf(victims, start)
+			start = now
+		}
 		isFound := delayed.AddTask(task, start, rank, level)
 		if isFound {
 			plan = delayed
@@ -80,6 +84,11 @@ func (p *Planner) delayPlanForSaves(now int64, plan *preemption.Plan, task *ledg
 		return isFound
 	})
 	return plan
+}
+
+// isUninterruptibleOn reports whether the task's job runs on cell and may not be suspended. It can wait for a save only at a lower power.
+func isUninterruptibleOn(task *ledgerpb.Task, cell *cellEntry) bool {
+	return task.Spec.ForbidSuspension && ledger.IsStarted(task) && task.Cell == cell.name
 }
 
 // discardsLeasedWork reports whether profile, a fit for task on cell, cuts the save of a lease short, or fences one that lacks the power for its stop signal. No mere gain in time is worth that.
@@ -104,7 +113,7 @@ func (p *Planner) fitAfterSaves(now int64, task *ledgerpb.Task, cell *cellEntry,
 
 // delayProfileForSaves returns profile, a fit of demand on cell, or a later one that gives the leases that it ends their save time.
 func (p *Planner) delayProfileForSaves(now int64, task *ledgerpb.Task, cell *cellEntry, demand timeline.Demand, profile []timeline.Grant) []timeline.Grant {
-	if p.revocableCount == 0 || task.Spec.ForbidSuspension && ledger.IsStarted(task) && task.Cell == cell.name {
+	if p.revocableCount == 0 || isUninterruptibleOn(task, cell) {
 		return profile
 	}
 	saveEnd := preemption.FindSaveEnd(p, now, task, p.listVictims(now, task, cell.Cell, profile, nil))

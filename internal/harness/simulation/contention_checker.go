@@ -31,6 +31,8 @@ type contentionChecker struct {
 	histories      map[uint64]*taskHistory
 	// savedRunTimes holds the run time that each captured version includes.
 	savedRunTimes map[versionKey]time.Duration
+	// gainerIDs lists the tasks that had no reservation before the present transaction, and have one in it.
+	gainerIDs []uint64
 }
 
 // taskHistory is what has happened to a task since its submission or its last requeue.
@@ -91,6 +93,9 @@ func (c *contentionChecker) observeTask(old, task *ledgerpb.Task) {
 	if occupiesMemory(old) && task.Eviction != nil {
 		history.evictorID = task.Eviction.BeneficiaryId
 	}
+	if !c.shard.hasReservation(old) && c.shard.hasReservation(task) {
+		c.gainerIDs = append(c.gainerIDs, task.Id)
+	}
 	history.isLosingProfile = occupiesMemory(old) && getStop(old) == nil && (getStop(task) != nil || task.Epoch != old.Epoch)
 	if task.Status == ledgerpb.Status_STATUS_REJECTED {
 		c.checkRejection(task)
@@ -106,11 +111,24 @@ func (c *contentionChecker) observeTransaction() {
 			history.wasDrained = true
 		}
 		// The cell stops the job later, when its evictor may have finished or been updated.
-		if evictor := c.shard.liveTasks[history.evictorID]; history.isLosingProfile && history.instance != nil && evictor != nil && c.mayShortenSave(evictor, history.instance) {
+		if history.isLosingProfile && history.instance != nil && c.hasUrgentEvictor(history) {
 			history.shortenedEpoch = history.instance.task.Epoch
 		}
 		history.isLosingProfile = false
 	}
+	c.gainerIDs = nil
+}
+
+// hasUrgentEvictor reports whether the task that takes the profile of the history's instance may shorten its save.
+// An eviction that takes a lease's power names no task, so any competitor that gets a reservation in the same transaction counts.
+func (c *contentionChecker) hasUrgentEvictor(history *taskHistory) bool {
+	if history.evictorID != 0 {
+		evictor := c.shard.liveTasks[history.evictorID]
+		return evictor != nil && c.mayShortenSave(evictor, history.instance)
+	}
+	return slices.ContainsFunc(c.gainerIDs, func(id uint64) bool {
+		return c.sharesBudget(c.shard.liveTasks[id], history.instance.task) && c.mayShortenSave(c.shard.liveTasks[id], history.instance)
+	})
 }
 
 // checkRestart checks that the restarts of a task are bounded. Faults and drains explain any number, and every other task explains one.
@@ -139,9 +157,13 @@ func (c *contentionChecker) checkRestart(started *job) {
 		}
 	}
 	// A job that has saved for a reserved window can restart elsewhere before that window begins.
-	if evictor := c.shard.liveTasks[evictorID]; evictor.GetPhase() == ledgerpb.Phase_PHASE_RESERVED && c.sharesBudget(evictor, previous.task) && !slices.Contains(history.displacerIDs, evictorID) {
-		history.displacerIDs = append(history.displacerIDs, evictorID)
-		return
+	if evictor := c.shard.liveTasks[evictorID]; evictor.GetPhase() == ledgerpb.Phase_PHASE_RESERVED && c.sharesBudget(evictor, previous.task) {
+		// An overrun may use the rest of the time before that window too, if each further instance uses half of it.
+		hasUsedHalf := history.leasedEpoch == previous.task.Epoch && len(evictor.Reservation) > 0 && (cluster.Now()-previousStart).Milliseconds() >= evictor.Reservation[0].Start-c.shard.time
+		if hasUsedHalf || !slices.Contains(history.displacerIDs, evictorID) {
+			history.displacerIDs = append(history.displacerIDs, evictorID)
+			return
+		}
 	}
 	history.unexplainedRestartCount++
 	doublingCount := bits.Len64(uint64((task.Spec.Deadline - history.admittedAt) / task.Spec.Duration))
@@ -221,7 +243,7 @@ func (c *contentionChecker) mayShortenSave(other *ledgerpb.Task, stopped *job) b
 		end = min(end, windows[0].Start)
 	}
 	// A running job that forbids suspension would lose its own work in a wait.
-	isUninterruptible := other.Spec.ForbidSuspension && hasStartedEarlier && occupiesMemory(other) && c.histories[task.Id].evictorID == other.Id
+	isUninterruptible := other.Spec.ForbidSuspension && (hasStartedEarlier || other.Spec.Priority > task.Spec.Priority) && occupiesMemory(other) && c.histories[task.Id].evictorID == other.Id
 	return mayOutrank && (isUninterruptible || end-c.shard.time < other.Spec.Duration*other.Spec.Power/other.Spec.MinPower+maxSaveTime+rejectionMargin)
 }
 

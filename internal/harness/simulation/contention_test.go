@@ -13,20 +13,8 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-// knownIssueRules has the start of the violation that each open bug causes.
-var knownIssueRules = map[string]string{"eviction-omits-save": "save time:"}
-
 func violatesRule(err error, rule string) bool {
 	return err != nil && strings.Contains(err.Error(), "s: "+rule)
-}
-
-func isKnownIssue(err error) bool {
-	for _, rule := range knownIssueRules {
-		if violatesRule(err, rule) {
-			return true
-		}
-	}
-	return false
 }
 
 // contentionFixture is a checker of one cell, on which a standard job has run for 5 s.
@@ -122,6 +110,47 @@ func (f contentionFixture) restartJobForWindow(count int) {
 	}
 }
 
+// restartLeaseBeforeWindow exhausts the job's restarts, and adds one after a leased run of 1 s, with remainingTime milliseconds left until the same window.
+func (f contentionFixture) restartLeaseBeforeWindow(remainingTime int64) {
+	f.restartJobForWindow(5)
+	f.shard.cluster.Schedule(time.Second, func() {})
+	f.shard.cluster.RunUntil(time.Second, nil)
+	window := f.shard.findTask("window")
+	window.Reservation = []*ledgerpb.Segment{{Start: f.shard.time + remainingTime}}
+	f.job.task.Lease = &ledgerpb.Lease{}
+	f.shard.recordTask(f.job.task)
+	f.requestStop(window.Id)
+	f.restartJob(1)
+}
+
+// stopLeaseForShortStart stops the job, a lease, in the transaction that starts a task which has finished by the stop on the cell. The eviction names no task.
+func (f contentionFixture) stopLeaseForShortStart(deadline int64) {
+	f.job.task.Lease, f.job.task.Status = &ledgerpb.Lease{}, ledgerpb.Status_STATUS_STARTED
+	old := f.addTask("starter", "p0-c0", umbrav1.Priority_PRIORITY_BATCH, deadline)
+	started := proto.CloneOf(old)
+	started.Reservation = []*ledgerpb.Segment{{End: deadline}}
+	f.observeTask(old, started)
+	f.shard.recordTask(started)
+	f.requestStop(0)
+	f.commitRevision("starter", func(task *ledgerpb.Task) { task.Status = ledgerpb.Status_STATUS_SUCCEEDED })
+	f.checkSaveTime(f.job)
+}
+
+// stopLeaseForMove stops the job, a lease, beside a task that moves to its cell.
+func (f contentionFixture) stopLeaseForMove(deadline int64) {
+	f.job.task.Lease = &ledgerpb.Lease{}
+	f.startCompetitor("p0-c1", deadline).Move = &ledgerpb.Move{Target: "p0-c0"}
+	f.checkSaveTime(f.job)
+}
+
+// stopJobForLaterUninterruptibleJob stops the job for one of another tenant that has started after it.
+func (f contentionFixture) stopJobForLaterUninterruptibleJob(priority umbrav1.Priority) {
+	task := f.startCompetitor("p0-c0", 60_000)
+	task.Tenant, task.Spec.Priority, task.Spec.ForbidSuspension, f.histories[task.Id].firstStartedAt = "other", priority, true, time.Second
+	f.requestStop(task.Id)
+	f.checkSaveTime(f.job)
+}
+
 // restartJobAfterReclaim exhausts the job's restarts, and adds one after a competitor has ended its loan with ownerStatus.
 func (f contentionFixture) restartJobAfterReclaim(lease *ledgerpb.Lease, ownerCell string, ownerStatus ledgerpb.Status) {
 	f.restartJob(4)
@@ -182,6 +211,14 @@ func TestContentionCheckerFindsPlantedViolations(t *testing.T) {
 		"one restart more":                 {func(f contentionFixture) { f.restartJob(5) }, "restarts:"},
 		"one more for a window":            {func(f contentionFixture) { f.restartJobForWindow(5) }, ""},
 		"two more for a window":            {func(f contentionFixture) { f.restartJobForWindow(6) }, "restarts:"},
+		"lease uses half of the rest":      {func(f contentionFixture) { f.restartLeaseBeforeWindow(1_000) }, ""},
+		"lease uses less than half":        {func(f contentionFixture) { f.restartLeaseBeforeWindow(1_001) }, "restarts:"},
+		"short start was urgent":           {func(f contentionFixture) { f.stopLeaseForShortStart(15_000) }, ""},
+		"short start could wait":           {func(f contentionFixture) { f.stopLeaseForShortStart(60_000) }, "save time:"},
+		"arriving move is urgent":          {func(f contentionFixture) { f.stopLeaseForMove(15_000) }, ""},
+		"arriving move can wait":           {func(f contentionFixture) { f.stopLeaseForMove(60_000) }, "save time:"},
+		"later critical job cannot pause":  {func(f contentionFixture) { f.stopJobForLaterUninterruptibleJob(critical) }, ""},
+		"later batch job cannot pause":     {func(f contentionFixture) { f.stopJobForLaterUninterruptibleJob(batch) }, "save time:"},
 		"reclaim from a lease":             {func(f contentionFixture) { f.restartJobAfterReclaim(lease, "p0-c0", started) }, ""},
 		"reclaim from a reservation":       {func(f contentionFixture) { f.restartJobAfterReclaim(nil, "p0-c0", started) }, "restarts:"},
 		"reclaim on another cell":          {func(f contentionFixture) { f.restartJobAfterReclaim(lease, "p0-c1", started) }, "restarts:"},

@@ -42,7 +42,11 @@ func TestCheckerExemptsOnlyTheVictimOfARenewedWindow(t *testing.T) {
 		isViolation bool
 	}{
 		"eviction for the window":     {func(_, _ *ledgerpb.Task) {}, false},
-		"eviction for another task":   {func(victim, _ *ledgerpb.Task) { victim.Eviction.BeneficiaryId++ }, true},
+		"eviction for another task":   {func(victim, _ *ledgerpb.Task) { victim.Eviction.BeneficiaryId = 9 }, true},
+		"eviction for a later window": {func(victim, _ *ledgerpb.Task) { victim.Eviction.BeneficiaryId = 3 }, true},
+		"eviction for an earlier one": {func(victim, window *ledgerpb.Task) {
+			victim.Eviction.BeneficiaryId, window.Reservation[0].Start = 3, 2_000
+		}, false},
 		"loss of power alone":         {func(victim, _ *ledgerpb.Task) { victim.Eviction.TakesFootprint = false }, true},
 		"window without a decision":   {func(_, window *ledgerpb.Task) { window.Decision.Version-- }, true},
 		"ordinary window":             {func(_, window *ledgerpb.Task) { window.Spec.Priority = umbrav1.Priority_PRIORITY_STANDARD }, true},
@@ -51,7 +55,9 @@ func TestCheckerExemptsOnlyTheVictimOfARenewedWindow(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			old := newRunningTask(2, "window")
 			old.Status, old.Phase, old.Spec.Priority = ledgerpb.Status_STATUS_PENDING, ledgerpb.Phase_PHASE_RESERVED, umbrav1.Priority_PRIORITY_CRITICAL
-			checker, tasks := newCheckerWithTasks(newRunningTask(1, "victim"), old)
+			other := newRunningTask(3, "other")
+			other.Status, other.Phase, other.Reservation[0].Start = old.Status, old.Phase, 1_000
+			checker, tasks := newCheckerWithTasks(newRunningTask(1, "victim"), old, other)
 			victim, window := tasks[0], tasks[1]
 			victim.Reservation, victim.Eviction = nil, &ledgerpb.Eviction{BeneficiaryId: window.Id, TakesFootprint: true}
 			victim.Decision, window.Decision.Version = &ledgerpb.Decision{Version: 2, Reason: umbrav1.ReasonCode_REASON_CODE_PREEMPTED}, 2

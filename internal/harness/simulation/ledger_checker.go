@@ -197,7 +197,7 @@ func (l *ledgerChecker) checkPreemptions(transaction *ledgerpb.Transaction) {
 		switch {
 		case task.Move != nil && old.GetMove() == nil:
 			gainedCells[task.Move.Target] = true
-		case task.Eviction.GetTakesFootprint() && slices.Contains(l.listRenewedWindows(transaction, old.GetCell()), task.Eviction.BeneficiaryId):
+		case task.Eviction.GetTakesFootprint() && l.isEvictedForRenewedWindow(transaction, old.GetCell(), task.Eviction.BeneficiaryId):
 		case l.isMemoryEviction(old, task, hadReservation):
 			evictedTasks = append(evictedTasks, old)
 		case l.isExtendedUntilEviction(old, task):
@@ -220,16 +220,25 @@ func (l *ledgerChecker) checkPreemptions(transaction *ledgerpb.Transaction) {
 	}
 }
 
-// listRenewedWindows returns the ids of the critical tasks that transaction decides again for a window on the named cell.
+// isEvictedForRenewedWindow reports whether beneficiaryID names a renewed window on the named cell, or an earlier window there, which takes a released footprint first.
+func (l *ledgerChecker) isEvictedForRenewedWindow(transaction *ledgerpb.Transaction, cellName string, beneficiaryID uint64) bool {
+	beneficiary := l.liveTasks[beneficiaryID]
+	isWindow := beneficiary.GetPhase() == ledgerpb.Phase_PHASE_RESERVED && beneficiary.Cell == cellName
+	return slices.ContainsFunc(l.listRenewedWindows(transaction, cellName), func(renewed *ledgerpb.Task) bool {
+		return renewed.Id == beneficiaryID || isWindow && beneficiary.Reservation[0].Start < renewed.Reservation[0].Start
+	})
+}
+
+// listRenewedWindows returns the critical tasks that transaction decides again for a window on the named cell.
 // Such a window can keep its segments, and evict a job that has outlasted its reservation into it.
-func (l *ledgerChecker) listRenewedWindows(transaction *ledgerpb.Transaction, cellName string) (ids []uint64) {
+func (l *ledgerChecker) listRenewedWindows(transaction *ledgerpb.Transaction, cellName string) (windows []*ledgerpb.Task) {
 	for _, task := range transaction.Tasks {
 		old := l.findTask(task.RequestId)
 		if task.Cell == cellName && isCritical(task) && task.Phase == ledgerpb.Phase_PHASE_RESERVED && old.GetPhase() == task.Phase && task.Decision.Version != old.Decision.Version {
-			ids = append(ids, task.Id)
+			windows = append(windows, task)
 		}
 	}
-	return ids
+	return windows
 }
 
 // hasReservation reports whether task, which may be nil, has a reservation that has not ended.

@@ -54,20 +54,15 @@ func visitSeeds(workload Workload, count uint64, visit func(seed uint64, result 
 	workers.Wait()
 }
 
-// runSeeds runs the selected seeds, and returns the sums of their counters. Only the quick set tolerates a known issue,
-// and only in one seed: those are rare, so a second is a regression.
+// runSeeds runs the selected seeds, and returns the sums of their counters.
 func runSeeds(t *testing.T, workload Workload, quickSeedCount uint64) Counters {
 	var (
 		failureCount    uint64
-		hasKnownIssue   bool
 		virtualDuration time.Duration
 		totals          = Counters{}
 	)
 	visitSeeds(workload, cmp.Or(*seedCount, quickSeedCount), func(seed uint64, result Result) bool {
-		if *seedCount == 0 && !hasKnownIssue && isKnownIssue(result.Err) {
-			hasKnownIssue = true
-			t.Logf("seed %d shows a known issue: %v", seed, result.Err)
-		} else if result.Err != nil {
+		if result.Err != nil {
 			failureCount++
 			t.Errorf("seed %d: %v", seed, result.Err)
 		}

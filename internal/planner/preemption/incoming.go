@@ -58,6 +58,7 @@ func (c *Plan) AddTask(task *ledgerpb.Task, earliestStart int64, rank ledgerpb.R
 			fixed.RemoveGrant(c.getOccupation(candidate))
 		}
 	}
+	fixed.AddProfile(c.keptGrants)
 	for range maxPreemptionRounds {
 		if !c.fitIncoming(task, fixed, &demand) {
 			return false
@@ -80,6 +81,13 @@ func (c *Plan) AddTask(task *ledgerpb.Task, earliestStart int64, rank ledgerpb.R
 		c.removeIncoming()
 	}
 	return false
+}
+
+// KeepPowerOf makes AddTask leave victims their power until end.
+func (c *Plan) KeepPowerOf(victims []Victim, end int64) {
+	for _, victim := range victims {
+		c.keptGrants = append(c.keptGrants, TruncateProfile(lifecycle.AppendGrants(nil, ledger.GetProfile(victim.Task), c.now), end)...)
+	}
 }
 
 // fitIncoming sets the incoming profile to a fit of demand in fixed, and evicts the candidates whose footprint it needs.

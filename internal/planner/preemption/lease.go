@@ -37,7 +37,25 @@ func RequestLease(now int64, task *ledgerpb.Task) {
 // HasFirmLease reports whether the task has a lease whose end without notice would discard work of its job.
 // A firm lease has no lent power, which its owner can reclaim at once, and yields nothing to another lease.
 func HasFirmLease(task *ledgerpb.Task) bool {
-	return task.Lease != nil && !ledger.IsBorrowing(task) && (task.Spec.ForbidSuspension || ledger.SavesOnStopSignal(task))
+	return task.Lease != nil && !ledger.IsBorrowing(task) && needsFirmLease(task)
+}
+
+func needsFirmLease(task *ledgerpb.Task) bool {
+	return task.Spec.ForbidSuspension || ledger.SavesOnStopSignal(task)
+}
+
+// AddPrecedingLeases adds to budget what the leases of cell would keep beside a new one of task. For a firm lease, that includes the power that is lent.
+func AddPrecedingLeases(budget *timeline.Timeline, now int64, cell *ledger.Cell, task *ledgerpb.Task) {
+	if !needsFirmLease(task) {
+		cell.AddLeases(budget, now)
+		return
+	}
+	for lessee := range cell.StartedTasks {
+		if lessee.Cell == cell.Name && lessee.Lease != nil && ledger.IsRevocable(lessee) {
+			budget.Add(now, timeline.Forever, ledger.GetInstanceFootprint(lessee.Spec))
+			budget.AddProfile(lifecycle.AppendGrants(nil, lessee.Lease.Segments, now))
+		}
+	}
 }
 
 // allotFirmPower sets the profiles of the firm leases. Each first keeps what it has in state, and only then gets what it requests.
