@@ -355,12 +355,12 @@ func TestRenewedLeaseTakesNoQuotaFromALeaseThatNeedsASave(t *testing.T) {
 
 func TestExtendedJobThatForbidsSuspensionIsThrottledWhileItsVictimSaves(t *testing.T) {
 	s := newTestShard(t, 3, 1)
-	end := s.submit("other/extended", 800, 10*second, hour, asCritical, withLongMaxDuration, withoutSuspension, withMinPower(100), onPlatform("p0")).Reservation[0].End
-	s.submit("job", 1600, 10*minute, hour, asBatch, asProgram, withoutSuspension, withGracePeriod(2*second), onPlatform("p0"), startingAt(end))
-	s.hasManualExits = true
-	s.advance(end - s.now - 50)
+	s.submit("job", 1600, 10*minute, hour, asBatch, asProgram, withoutSuspension, withGracePeriod(2*second), onPlatform("p0"))
+	s.submit("other/extended", 800, 2*second, 22*second, asCritical, withLongMaxDuration, withoutSuspension, withMinPower(100), onPlatform("p0"))
 
-	s.advanceOverruns(longRunTime, second)
+	for end := s.now + 15*second; s.now < end && s.tasks["job"].Move == nil; {
+		s.advanceOverruns(longRunTime, 50)
+	}
 
 	s.expectSave("job")
 	expectEqual(t, "power of the saving job", s.sumPower("job"), 1600)
@@ -376,7 +376,7 @@ func TestCriticalWindowEvictsNoJobForALaterWindow(t *testing.T) {
 	s.advanceOverruns(longRunTime, 12*second)
 
 	s.expectFirstInstanceRunning("critical")
-	expectEqual(t, "whether the job has an eviction", s.tasks["job"].Eviction != nil, false)
+	s.expectFirstInstanceRunning("job")
 }
 
 func TestOverrunStartsOnlyWhereItsFirmLeaseCanContinue(t *testing.T) {
