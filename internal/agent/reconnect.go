@@ -7,12 +7,14 @@ import (
 )
 
 const (
-	// A lost session is reopened after electionDelay and a random part of
-	// reconnectSpread, or the fleet's TLS handshakes would starve the election.
+	// A session that its server has ended is reopened after electionDelay and a random part of reconnectSpread, or the fleet's
+	// TLS handshakes would starve the election. A server that lacks the CPU time for that rate paces its handshakes itself.
 	electionDelay   = 100 * time.Millisecond
 	reconnectSpread = 600 * time.Millisecond
 	// sessionInterval is the mean time between new sessions that a busy leader and its network absorb.
 	sessionInterval = 1500 * time.Microsecond
+	// The spread is at least the window over reconnectWindowDivisor, which is 0.6 s for 6,400 sessions; see journal/scale-10x.md.
+	reconnectWindowDivisor = 16
 	// assumedShardCells applies until a leader has told its number of cells.
 	assumedShardCells = 2000
 	// A server that times out just after another named it as the leader is slow, not gone.
@@ -156,7 +158,7 @@ func (r *reconnector) planAttempt(last attemptResult) (delay time.Duration) {
 	if last.wasConnected {
 		r.failureCount, r.isRedirected = 0, false
 		if !last.hasTimedOut {
-			delay = electionDelay + rand.N(max(reconnectSpread/time.Duration(r.cellCount), r.getWindow()/2))
+			delay = electionDelay + rand.N(max(reconnectSpread/time.Duration(r.cellCount), r.getWindow()/reconnectWindowDivisor))
 		}
 	}
 	// A redirect is not followed twice in a row, so a cycle of them cannot spin.

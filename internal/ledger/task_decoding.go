@@ -8,17 +8,22 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
+// prefetchEncodings loads the entries and the encodings of the live tasks with ids.
+func (t *taskTable) prefetchEncodings(ids []uint64) {
+	hashes := make([]uint64, 0, PrefetchCount)
+	for _, id := range ids {
+		hashes = append(hashes, hashindex.HashNumber(id))
+	}
+	t.byID.Prefetch(hashes)
+	for _, hash := range hashes {
+		prefetch.String(t.byID.Find(hash, nil).encoded)
+	}
+}
+
 // appendPeeked appends the result of peek for each of ids, which are live. Their cache misses overlap.
 func (t *taskTable) appendPeeked(tasks []*ledgerpb.Task, ids []uint64) []*ledgerpb.Task {
 	for chunk := range slices.Chunk(ids, PrefetchCount) {
-		hashes := make([]uint64, 0, PrefetchCount)
-		for _, id := range chunk {
-			hashes = append(hashes, hashindex.HashNumber(id))
-		}
-		t.byID.Prefetch(hashes)
-		for _, id := range chunk {
-			prefetch.String(t.findEntry(id).encoded)
-		}
+		t.prefetchEncodings(chunk)
 		for _, id := range chunk {
 			tasks = append(tasks, t.peek(id))
 		}

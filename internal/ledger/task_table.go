@@ -84,13 +84,10 @@ func (t *taskTable) keepsDecoded() bool { return !t.isFollower && t.byID.Count()
 // peek is get for a task that is unlikely to be read again.
 func (t *taskTable) peek(id uint64) *ledgerpb.Task {
 	entry := t.findEntry(id)
-	switch {
-	case entry == nil:
+	if entry == nil {
 		return nil
-	case entry.decoded != nil:
-		return entry.decoded
 	}
-	return new(taskParts).decodeLiveTask(entry.encoded)
+	return LiveTask(*entry).Decode()
 }
 
 func (t *taskTable) evictPartition() {

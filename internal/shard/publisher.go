@@ -100,7 +100,7 @@ func (p *publisher) addSession(session *Session, now int64) {
 	p.sessionCount.Add(1)
 }
 
-func (p *publisher) attachCell(cell *attachedCell, fullUpdate *agentpb.ScheduleUpdate, digests []uint64) {
+func (p *publisher) attachCell(cell *attachedCell, fullUpdate *agentpb.ScheduleUpdate) {
 	session, earlier := cell.session, p.cells.Get(cell.name)
 	if earlier != nil && earlier.session != session {
 		// The ledger may now name another agent, so the earlier one must register again even if session has ended.
@@ -117,7 +117,7 @@ func (p *publisher) attachCell(cell *attachedCell, fullUpdate *agentpb.ScheduleU
 		p.byPlatform[cell.platform] = append(p.byPlatform[cell.platform], cell)
 		session.addCell(cell.name)
 	}
-	agentpb.OmitHeldRecords(fullUpdate, digests, session.takePendingCell(cell.name).heldDigests)
+	session.removePendingCell(cell.name)
 	fullUpdate.Flags = p.flags.MakeFlags(cell.platform)
 	p.addPendingNotices(cell, fullUpdate)
 	p.addUpdate(cell, fullUpdate)

@@ -64,11 +64,16 @@ func (s *Session) addPendingCells(request *agentpb.SessionRequest) {
 	}
 }
 
-func (s *Session) takePendingCell(name string) pendingRegistration {
+func (s *Session) getHeldDigests(name string) []uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	defer delete(s.pendingCells, name)
-	return s.pendingCells[name]
+	return s.pendingCells[name].heldDigests
+}
+
+func (s *Session) removePendingCell(name string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.pendingCells, name)
 }
 
 // listLiveCells returns the cells for which the session's requests are heartbeats: those registered in it, and
@@ -135,7 +140,7 @@ func (c *Core) CloseSession(session *Session) {
 
 // RefuseRegistration tells the agent that it may not register the cell.
 func (c *Core) RefuseRegistration(session *Session, refusal *agentpb.RegistrationRefusal) {
-	session.takePendingCell(refusal.Cell)
+	session.removePendingCell(refusal.Cell)
 	c.addPublisherJob(0, func(p *publisher) {
 		response := p.getPending(session)
 		response.Refusals = append(response.Refusals, refusal)
@@ -238,9 +243,8 @@ func (c *Core) captureSchedules() {
 		return
 	}
 	type capture struct {
-		cell    *attachedCell
-		update  *agentpb.ScheduleUpdate
-		digests []uint64
+		cell   *attachedCell
+		update *agentpb.ScheduleUpdate
 	}
 	var captures []*capture
 	for _, cell := range c.pipeline.registered {
@@ -254,15 +258,13 @@ func (c *Core) captureSchedules() {
 		}
 		c.pipeline.openEffects = append(c.pipeline.openEffects, func(err error) {
 			if err == nil {
-				c.addPublisherJob(1, func(p *publisher) { p.attachCell(cell, captured.update, captured.digests) })
+				c.addPublisherJob(1, func(p *publisher) { p.attachCell(cell, captured.update) })
 			}
 		})
 	}
-	c.state.RunReadOnly(func() {
-		runInParallel(c.runInBackground, captures, func(captured *capture) {
-			captured.update = schedule.MakeFullUpdate(c.state.Cell(captured.cell.name), c.state.Sequence())
-			captured.digests = agentpb.HeldSchedule{Tasks: captured.update.Tasks, Objects: captured.update.Objects}.ListDigests()
-		})
+	runInParallel(c.runInBackground, captures, func(captured *capture) {
+		cell := captured.cell
+		captured.update = schedule.MakeFullUpdate(c.state.Cell(cell.name), c.state.Sequence(), cell.session.getHeldDigests(cell.name)...)
 	})
 	c.pipeline.registered = nil
 }

@@ -17,9 +17,13 @@ type HeldSchedule struct {
 }
 
 // computeTaskDigest leaves out the spec, which changes only with Task.Revision, and whose env the agent holds decrypted.
-func computeTaskDigest(task *ledgerpb.Task) uint64 {
-	encoded, _ := ledger.ReplaceSpec(task, nil).MarshalVT() // A committed record has an encoding.
-	return xxhash.Sum64(encoded)
+func computeTaskDigest(task ledger.LiveTask) uint64 {
+	before, after := task.SplitAroundSpec()
+	var digest xxhash.Digest
+	digest.Reset()
+	_, _ = digest.Write(before) // A digest's Write never fails.
+	_, _ = digest.Write(after)
+	return digest.Sum64()
 }
 
 func computeObjectDigest(object *ledgerpb.Object) uint64 {
@@ -31,7 +35,7 @@ func computeObjectDigest(object *ledgerpb.Object) uint64 {
 func (h HeldSchedule) ListDigests() []uint64 {
 	digests := make([]uint64, 0, len(h.Tasks)+len(h.Objects))
 	for _, task := range h.Tasks {
-		digests = append(digests, computeTaskDigest(task))
+		digests = append(digests, computeTaskDigest(ledger.WrapTask(task)))
 	}
 	for _, object := range h.Objects {
 		digests = append(digests, computeObjectDigest(object))
@@ -39,26 +43,26 @@ func (h HeldSchedule) ListDigests() []uint64 {
 	return digests
 }
 
-// OmitHeldRecords removes from update, a full one, the records that digests lists, and marks them in update.Unchanged.
-// updateDigests is the result of ListDigests for the records of update.
-func OmitHeldRecords(update *ScheduleUpdate, updateDigests, digests []uint64) {
-	if len(digests) == 0 {
-		return
+// SetRecords gives update, a full one, the tasks and objects that digests does not list, and marks the others in update.Unchanged. It decodes only the former.
+func SetRecords(update *ScheduleUpdate, tasks []ledger.LiveTask, objects []*ledgerpb.Object, digests []uint64) {
+	if len(digests) > 0 {
+		indexes := make(map[uint64]int, len(digests))
+		for index, digest := range digests {
+			indexes[digest] = index
+		}
+		update.Unchanged = make([]byte, (len(digests)+7)/8)
+		tasks, objects = omitHeld(tasks, computeTaskDigest, indexes, update.Unchanged), omitHeld(objects, computeObjectDigest, indexes, update.Unchanged)
 	}
-	indexes := make(map[uint64]int, len(digests))
-	for index, digest := range digests {
-		indexes[digest] = index
+	for _, task := range tasks {
+		update.Tasks = append(update.Tasks, task.Decode())
 	}
-	update.Unchanged = make([]byte, (len(digests)+7)/8)
-	taskDigests, objectDigests := updateDigests[:len(update.Tasks)], updateDigests[len(update.Tasks):]
-	update.Tasks = omitHeld(update.Tasks, taskDigests, indexes, update.Unchanged)
-	update.Objects = omitHeld(update.Objects, objectDigests, indexes, update.Unchanged)
+	update.Objects = objects
 }
 
 // omitHeld returns the records whose digests are not in heldIndexes, and sets the bits of the others in unchanged.
-func omitHeld[R any](records []R, digests []uint64, heldIndexes map[uint64]int, unchanged []byte) (changed []R) {
-	for position, record := range records {
-		if index, isHeld := heldIndexes[digests[position]]; isHeld {
+func omitHeld[R any](records []R, computeDigest func(R) uint64, heldIndexes map[uint64]int, unchanged []byte) (changed []R) {
+	for _, record := range records {
+		if index, isHeld := heldIndexes[computeDigest(record)]; isHeld {
 			unchanged[index/8] |= 1 << (index % 8)
 		} else {
 			changed = append(changed, record)
@@ -67,7 +71,7 @@ func omitHeld[R any](records []R, digests []uint64, heldIndexes map[uint64]int, 
 	return changed
 }
 
-// Restore undoes OmitHeldRecords for the digests of h. Later changes may have been merged into update, and take precedence.
+// Restore undoes the omissions of SetRecords for the digests of h. Later changes may have been merged into update, and take precedence.
 func (h HeldSchedule) Restore(update *ScheduleUpdate) {
 	update.Tasks = appendUnchanged(update.Tasks, update.RemovedTaskIds, h.Tasks, update.Unchanged, 0)
 	update.Objects = appendUnchanged(update.Objects, update.RemovedObjectIds, h.Objects, update.Unchanged, len(h.Tasks))

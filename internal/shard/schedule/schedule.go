@@ -11,12 +11,11 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-// MakeFullUpdate returns the whole schedule of a cell.
-func MakeFullUpdate(cell *ledger.Cell, sequence uint64) *agentpb.ScheduleUpdate {
-	return &agentpb.ScheduleUpdate{
-		Cell: cell.Record.Name, Sequence: sequence, Full: true, Record: cell.Record,
-		Objects: cell.ListScheduledObjects(), Tasks: slices.Collect(cell.StartedTasks),
-	}
+// MakeFullUpdate returns the whole schedule of a cell, without the records that heldDigests lists. It only reads the ledger.
+func MakeFullUpdate(cell *ledger.Cell, sequence uint64, heldDigests ...uint64) *agentpb.ScheduleUpdate {
+	update := &agentpb.ScheduleUpdate{Cell: cell.Record.Name, Sequence: sequence, Full: true, Record: cell.Record}
+	agentpb.SetRecords(update, cell.ListStartedTasks(), cell.ListScheduledObjects(), heldDigests)
+	return update
 }
 
 // AddChange merges a change into the update of each cell whose
