@@ -14,8 +14,6 @@ const (
 	exactGrantCount = 8
 )
 
-const resolutionDivisor = 8
-
 // Grant is a constant load over [Start, End). A profile is a sequence of grants in ascending order.
 type Grant struct {
 	Start, End int64
@@ -33,9 +31,6 @@ type Demand struct {
 	Start, LatestStart, End int64
 	// MinRun is the shortest run that is worth a suspension after it.
 	MinRun int64
-	// Resolution, unless it is 0, is the least time for which a rise of the power must be available far in the future. At a
-	// distance d from Start, it is at most d/resolutionDivisor. Each short grant would leave shorter gaps for the next profile.
-	Resolution int64
 	// IsContinuous forbids gaps between grants.
 	IsContinuous bool
 	// Headroom is left free in every step that the profile uses.
@@ -77,15 +72,6 @@ func (d *Demand) findPower(step *Step, start int64) int64 {
 	}
 	if power < d.MinPower || freeHeat < 0 && d.Load.Heat > 0 {
 		return 0
-	}
-	return power
-}
-
-// findLastingPower returns how much of power, which is free at start, stays free in laterSteps for as long as Resolution requires.
-func (d *Demand) findLastingPower(power, start int64, laterSteps []Step) int64 {
-	end := start + min(d.Resolution, (start-d.Start)/resolutionDivisor)
-	for index := 0; index < len(laterSteps) && laterSteps[index].Start < end && power > 0; index++ {
-		power = min(power, d.findPower(&laterSteps[index], max(start, laterSteps[index].Start)))
 	}
 	return power
 }
@@ -170,13 +156,6 @@ func (t *Timeline) fitStepByStep(demand *Demand, profile []Grant) ([]Grant, bool
 			remaining, power = demand.Work, 0
 			latest = demand.End - DivideUp(remaining, demand.Load.Power)
 		}
-		var previous int64
-		if run < len(profile) {
-			previous = profile[len(profile)-1].Load.Power
-		}
-		if demand.Resolution > 0 && power > previous {
-			power = max(previous, demand.findLastingPower(power, start, steps[index:]))
-		}
 		if power == 0 {
 			if run < len(profile) && (demand.IsContinuous || start-profile[run].Start < demand.MinRun) {
 				profile, remaining = profile[:run], remainingBeforeRun
@@ -184,6 +163,10 @@ func (t *Timeline) fitStepByStep(demand *Demand, profile []Grant) ([]Grant, bool
 			}
 			run, remainingBeforeRun = len(profile), remaining
 			continue
+		}
+		var previous int64
+		if run < len(profile) {
+			previous = profile[len(profile)-1].Load.Power
 		}
 		power = demand.smoothPower(power, previous, len(profile))
 		if power != previous {
