@@ -132,6 +132,7 @@ func (s *testShard) transferSavePastDeadline() {
 func TestHandoffAfterTheDeadlineCommitsTheSaveOfASignalledJob(t *testing.T) {
 	s := newTestShard(t, 3, 1)
 	s.transferSavePastDeadline()
+	s.transferUntil("a", s.now+2*exitTimeout)
 
 	s.handOff("a", 5*second)
 

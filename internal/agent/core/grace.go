@@ -8,8 +8,8 @@ import (
 const (
 	// gracePollInterval bounds the delay until a move in its grace period follows the loss or the return of its job's power.
 	gracePollInterval = 100
-	// powerReportInterval separates two reports that a move's job lacks the power to save.
-	powerReportInterval = 500
+	// missingSaveReportInterval separates two reports that a move lacks its job's save.
+	missingSaveReportInterval = 500
 )
 
 // gracePeriod is the time that a job has, after its stop signal, to save its state and request a checkpoint.
@@ -35,7 +35,13 @@ func (c *Cell) followGracePeriod(j *job) {
 		grace.remainingTime, grace.isElapsing = grace.remainingTime-(c.now-grace.countedAt), false
 	}
 	m, spec := j.move, j.task.Spec
-	if m == nil || spec.StopSignal == "" || m.hasBegun() {
+	if m == nil || spec.StopSignal == "" {
+		return
+	}
+	if ledger.SavesOnStopSignal(j.task) && !j.hasFinalRequest() && j.handoff == nil && c.isDue(j, spec.Deadline-c.clockOffset) {
+		c.reportMissingSave(j, false) // The planner lets this move outlast the deadline only for the sake of a save.
+	}
+	if m.hasBegun() {
 		return
 	}
 	deadline := int64(Never)
@@ -53,7 +59,7 @@ func (c *Cell) followGracePeriod(j *job) {
 		if !c.mustAwaitPower(j) {
 			return
 		}
-		c.reportLackOfPower(j)
+		c.reportMissingSave(j, true)
 	case j.grace == nil && j.awaitsStaging() && !c.isDue(j, min(deadline, c.predictSuspension(j))-spec.StopGracePeriod):
 		return
 	default:
@@ -77,13 +83,14 @@ func (c *Cell) mustAwaitPower(j *job) bool {
 	return j.isSuspended && ledger.SavesOnStopSignal(j.task) && !j.task.Move.DiscardsWork && j.handoff == nil && !c.budget.reading.IsDegraded
 }
 
-// reportLackOfPower asks the planner to abort the job's move, or to let it discard the job's work.
-func (c *Cell) reportLackOfPower(j *job) {
-	if m := j.move; c.now >= m.powerReportAt {
+// reportMissingSave asks the planner to abort the job's move. If lacksPower, the planner may let it discard the job's work instead.
+func (c *Cell) reportMissingSave(j *job, lacksPower bool) {
+	if m := j.move; c.isDue(j, m.missingSaveReportAt) {
 		c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_MoveFailure{MoveFailure: &ledgerpb.MoveFailureReport{
-			Instance: j.getInstance(), MoveAttempt: m.attempt, LacksPower: true,
+			Instance: j.getInstance(), MoveAttempt: m.attempt, LacksPower: lacksPower,
 		}}})
-		m.powerReportAt = c.now + powerReportInterval
+		m.missingSaveReportAt = c.now + missingSaveReportInterval
+		j.wakeBy(m.missingSaveReportAt)
 	}
 }
 

@@ -136,6 +136,30 @@ func TestMoveStopsWaitingForPower(t *testing.T) {
 	}
 }
 
+func TestOnlyAMoveWithASaveOutlastsTheDeadline(t *testing.T) {
+	for name, hasSaved := range map[string]bool{"job has saved": true, "job has ignored its signal": false} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			task := h.startSignalledMove(func(task *pb.Task) { task.Spec.Deadline = 20 * second })
+			if hasSaved {
+				h.cell.RequestCheckpoint(task.Id, task.Epoch)
+				h.cell.Advance(h.now)
+			}
+			h.elapse(20*second - 1)
+			h.capture(core.PurposePrecopy)
+			if reports := takeReports(h, (*pb.Report).GetMoveFailure); len(reports) > 0 {
+				t.Fatalf("reports = %v before the deadline, expected none", reports)
+			}
+
+			h.elapse(1)
+
+			if reports := takeReports(h, (*pb.Report).GetMoveFailure); (len(reports) == 0) != hasSaved || !hasSaved && reports[0].LacksPower {
+				t.Errorf("reports = %v at the deadline, expected a failure: %t", reports, !hasSaved)
+			}
+		})
+	}
+}
+
 func TestMoveOfAnAutomaticJobDoesNotWaitForPower(t *testing.T) {
 	h := newHarness(t)
 	h.cutDuringGracePeriod(func(task *pb.Task) { task.Spec.CheckpointMode = umbrav1.CheckpointMode_CHECKPOINT_MODE_AUTOMATIC })

@@ -78,8 +78,8 @@ type move struct {
 	resumeAt int64
 	// progressAt is the earliest time of the next MoveProgressReport.
 	progressAt int64
-	// powerReportAt is the earliest time of the next report that the job lacks the power to save.
-	powerReportAt int64
+	// missingSaveReportAt is the earliest time of the next Cell.reportMissingSave.
+	missingSaveReportAt int64
 }
 
 // hasBegun reports whether the move has replaced the job's other commits.

@@ -60,7 +60,7 @@ func (m *Manager) observeMove(old, task *ledgerpb.Task) {
 	if move := task.GetMove(); move != nil {
 		deadline := task.Spec.Deadline
 		if ledger.SavesOnStopSignal(task) {
-			deadline = timeline.Forever // Only the handoff commits the state that the job has saved.
+			deadline = timeline.Forever // Only the handoff commits the job's save. The source reports a failure if there is none.
 		}
 		m.moves.Set(task.Id, activeMove{move, task.Cell, deadline})
 		if len(move.Chain) > 0 {
