@@ -56,7 +56,7 @@ func (m *Manager) listBackplaneReceivers(now int64, task *ledgerpb.Task) []strin
 func (m *Manager) watchCrosslink(now int64, cell *ledger.Cell) {
 	var crossing []*ledgerpb.Task
 	if cell.MoveCount > 0 && m.isFailing(cell.Name) {
-		for _, id := range m.copyingTaskIDs[cell.Record.Platform] {
+		for _, id := range m.replicas.FindPlatformOf(cell.Name).SenderIDs {
 			if task := m.state.Task(id); task.Cell == cell.Name && m.replicas.CrossesCrosslink(task) && now >= task.Move.StartedAt+task.Spec.StopGracePeriod {
 				crossing = append(crossing, task)
 			}
@@ -111,10 +111,6 @@ func (m *Manager) chooseBackplaneChain(now int64, object *ledgerpb.Object, task 
 	}
 	task.Move.Chain = receivers[:chainLength]
 	m.replicas.GrowForPoints(object, task)
-	for _, name := range task.Move.Chain {
-		m.replicas.DesignateReplica(object, m.state.Cell(name).Record)
-	}
-	m.replicas.PlanReplicas(now, object, task)
 	return true
 }
 

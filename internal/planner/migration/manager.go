@@ -32,8 +32,6 @@ type Manager struct {
 	// evacuationQueue has the cells that a tick must evacuate.
 	evacuationQueue commit.CellQueue
 	moves           btree.Map[uint64, activeMove]
-	// copyingTaskIDs holds, by platform, the tasks that are moving from it with data.
-	copyingTaskIDs map[string]ledger.IDSet
 	// nextMoveID is where the pass over moves continues, or 0. isMovePassDue asks for another after it.
 	nextMoveID    uint64
 	isMovePassDue bool
@@ -54,7 +52,7 @@ type Manager struct {
 func NewManager(state *ledger.State, committer *commit.Committer, placer Placer, replicas *replication.Manager) *Manager {
 	return &Manager{
 		state: state, committer: committer, placer: placer, replicas: replicas,
-		copyingTaskIDs: map[string]ledger.IDSet{}, moveRetryTimes: map[uint64]int64{}, searchRetryTimes: map[uint64]int64{}, cellsLackingHolder: map[uint64]string{},
+		moveRetryTimes: map[uint64]int64{}, searchRetryTimes: map[uint64]int64{}, cellsLackingHolder: map[uint64]string{},
 		targetRetryTimes: map[uint64]map[string]int64{}, crosslinkWatches: map[string]crosslinkWatch{}, crosslinkRetryTimes: map[string]int64{},
 	}
 }

@@ -45,9 +45,6 @@ func (m *Manager) observeMove(old, task *ledgerpb.Task) {
 	if move := old.GetMove(); move != nil && move.Attempt != task.GetMove().GetAttempt() {
 		m.moves.Delete(old.Id)
 		if platform := m.replicas.FindPlatformOf(old.Cell); platform != nil && len(move.Chain) > 0 {
-			ids := m.copyingTaskIDs[platform.Name]
-			ids.Remove(old.Id)
-			m.copyingTaskIDs[platform.Name] = ids
 			for _, cell := range platform.Cells {
 				if replication.HasJobsToEvacuate(cell) {
 					m.evacuationQueue.Push(cell.Name)
@@ -63,12 +60,6 @@ func (m *Manager) observeMove(old, task *ledgerpb.Task) {
 			deadline = timeline.Forever // Only the handoff commits the job's save. The source reports a failure if there is none.
 		}
 		m.moves.Set(task.Id, activeMove{move, task.Cell, deadline})
-		if len(move.Chain) > 0 {
-			platform := m.replicas.FindPlatformOf(task.Cell).Name
-			ids := m.copyingTaskIDs[platform]
-			ids.Add(task.Id)
-			m.copyingTaskIDs[platform] = ids
-		}
 	}
 }
 
@@ -101,6 +92,10 @@ func (m *Manager) beginMove(now int64, old *ledgerpb.Task, target lifecycle.Plac
 			m.moveRetryTimes[task.Id] = now + moveRetryDelay
 			return false
 		}
+		for _, name := range move.Chain {
+			m.replicas.DesignateReplica(object, m.state.Cell(name).Record)
+		}
+		m.replicas.PlanReplicas(now, object, task)
 		transfer := m.replicas.PlanTransfer(now, task, ledger.EstimateStateBytes(task)+ledger.SumInputBytes(task.Spec), now)
 		move.ExpiresAt += moveTimeoutFactor * (transfer.End - now)
 		if task.Spec.StopGracePeriod > 0 {
@@ -118,7 +113,7 @@ func (m *Manager) beginMove(now int64, old *ledgerpb.Task, target lifecycle.Plac
 	return m.committer.Commit(transaction) == nil
 }
 
-// chooseChain sets the chain of the task's move, and designates its members in object.
+// chooseChain sets the chain of the task's move, and reports whether it has found one.
 func (m *Manager) chooseChain(now int64, object *ledgerpb.Object, task *ledgerpb.Task) bool {
 	receiver := m.chooseFirstReceiver(now, object, task)
 	mayShorten := m.mayShortenChain(task, receiver)
@@ -135,14 +130,7 @@ func (m *Manager) chooseChain(now int64, object *ledgerpb.Object, task *ledgerpb
 		task.Move.Chain = []string{receiver}
 		m.replicas.GrowForPoints(object, task)
 	}
-	if len(task.Move.Chain) == 0 {
-		return false
-	}
-	for _, name := range task.Move.Chain {
-		m.replicas.DesignateReplica(object, m.state.Cell(name).Record)
-	}
-	m.replicas.PlanReplicas(now, object, task)
-	return true
+	return len(task.Move.Chain) > 0
 }
 
 // mayShortenChain reports whether the task's move may end with a copy on receiver alone, which may
@@ -298,6 +286,10 @@ func (m *Manager) HandleMoveFailure(now int64, cellName string, report *ledgerpb
 	if report.FailedCell == "" { // No penalty keeps the next attempt from failing likewise.
 		m.moveRetryTimes[task.Id] = now + moveRetryDelay
 	}
+	return m.abortMove(now, task)
+}
+
+func (m *Manager) abortMove(now int64, task *ledgerpb.Task) *ledgerpb.Result {
 	return m.committer.CommitResult(m.committer.NewTransaction(now, lifecycle.WithoutMove(task)), &ledgerpb.Result{})
 }
 
@@ -362,7 +354,7 @@ func (m *Manager) AbortMoveToUnschedulableCell(now int64, task *ledgerpb.Task) *
 	if name == "" || ledger.IsSchedulable(m.state.Cell(name).Record) || m.isFailing(task.Cell) && lifecycle.IsConnected(m.state, name) {
 		return nil
 	}
-	return m.committer.CommitResult(m.committer.NewTransaction(now, lifecycle.WithoutMove(task)), &ledgerpb.Result{})
+	return m.abortMove(now, task)
 }
 
 // AbortMoveWithInsufficientChain aborts the task's move if report, its handoff, lacks copies although the whole chain has verified it,
@@ -374,11 +366,11 @@ func (m *Manager) AbortMoveWithInsufficientChain(now int64, task *ledgerpb.Task,
 	if report.MoveAttempt == 0 || refusal != ledgerpb.Refusal_REFUSAL_INSUFFICIENT_COPIES || slices.ContainsFunc(task.Move.Chain, lacksReceipt) || lacksReceipt(task.Cell) {
 		return nil
 	}
-	return m.committer.CommitResult(m.committer.NewTransaction(now, lifecycle.WithoutMove(task)), &ledgerpb.Result{})
+	return m.abortMove(now, task)
 }
 
 // AbortStaleHandoff aborts the move of a task for which lifecycle.IsHandoffTooStale holds, and lets it run in place.
 func (m *Manager) AbortStaleHandoff(now int64, task *ledgerpb.Task) *ledgerpb.Result {
 	m.moveRetryTimes[task.Id] = max(now, lifecycle.GetReservationEnd(task)) + moveRetryDelay
-	return m.committer.CommitResult(m.committer.NewTransaction(now, lifecycle.WithoutMove(task)), &ledgerpb.Result{})
+	return m.abortMove(now, task)
 }

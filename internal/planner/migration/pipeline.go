@@ -34,7 +34,7 @@ type Pipeline struct {
 // MeasurePipeline returns the moves out of the platform of the named cell.
 func (m *Manager) MeasurePipeline(now int64, cellName string) Pipeline {
 	platform := m.replicas.FindPlatformOf(cellName)
-	ids := m.copyingTaskIDs[platform.Name]
+	ids := platform.SenderIDs
 	total := Pipeline{moveCount: len(ids), backplaneRate: platform.GetBackplaneRate()}
 	if len(ids) > 0 {
 		total.linkPercents = make(map[string]int64, len(ids))

@@ -23,9 +23,9 @@ func (m *Manager) countTransfer(task *ledgerpb.Task, sign int64) {
 	case !isMoving:
 		platform.pendingSaveBytes += sign * ledger.EstimateStateBytes(task)
 	case sign > 0:
-		platform.senderIDs.Add(task.Id)
+		platform.SenderIDs.Add(task.Id)
 	default:
-		platform.senderIDs.Remove(task.Id)
+		platform.SenderIDs.Remove(task.Id)
 	}
 }
 
@@ -43,7 +43,7 @@ func (d *Platform) newIdleLink() timeline.Link {
 func (m *Manager) buildLink(now int64, task *ledgerpb.Task) timeline.Link {
 	platform := m.FindPlatformOf(task.Cell)
 	link := platform.newIdleLink()
-	for _, id := range platform.senderIDs {
+	for _, id := range platform.SenderIDs {
 		if id != task.Id {
 			link.ReserveTransfer(EstimateMoveBytes(m.state, m.state.Task(id)), now)
 		}

@@ -18,8 +18,8 @@ type Platform struct {
 	traffic   periodicTraffic
 	crosslink crosslinkHealth
 	loads     linkLoads
-	// senderIDs holds the moving tasks, and pendingSaveBytes sums the states of those for which awaitsSave holds.
-	senderIDs        ledger.IDSet
+	// SenderIDs holds the tasks that are moving from the platform with data, and pendingSaveBytes sums the states of those for which awaitsSave holds.
+	SenderIDs        ledger.IDSet
 	pendingSaveBytes int64
 	// fetchCount is the number of replicas on the platform that are admitted to fetch.
 	fetchCount int
