@@ -26,7 +26,12 @@ A third attempt gave every move the full chain again, now that [copies are delta
 | The target alone | 100%, 100% | 0.0, 0.0 | 0.88, 0.89 |
 | Full | 92%, 96% | 2.8, 2.0 | 0.13, 0.10 |
 
-Compressible states make the full chain far cheaper than it was, but one job in 12 to 25 still loses work in the announced failure alone, to guard against a second one within minutes. It was not kept, and the issue stays open.
+Compressible states make the full chain far cheaper than it was, but one job in 12 to 25 still loses work in the announced failure alone, to guard against a second one within minutes. It was not kept.
+
+**No fix is possible,** so it is a limit. Let T1 be when one healthy cell has the state, and T2 when a second has it. Until T1 the loss of the source loses the work, and until T2 that of the source and the target does, whenever the ledger commits the handoff.
+For the same T2, a handoff that waits for it passes the issue's test, but the job then runs on the failing cell until T2, so every failure that costs work now still does, and so does that of the source alone.
+Only an earlier T2 would help. The second copy must cross the backplane of the source or of the target, which the first copies of the cell's other jobs fill, so it delays their T1: that is the row of the immediate fetches.
+Once no evacuation uses those backplanes, the fetch begins. No fourth attempt was built.
 
 ## A silent platform costs a deadline
 
@@ -91,3 +96,10 @@ Neither was kept, and the issue stays open.
 
 Reserved link time does not change that: the planner already begins no such move that it expects to be late, so what remains is a transfer that is slower than its estimate. The one other order is to reject at the deadline, and to commit
 the handoff afterwards. That was not built, because a finished task never changes, and a requeue in between would start from the older checkpoint. The late rejection loses no work.
+
+Two parts of it were bugs, and are fixed. The move also outlasted the deadline if the job had not saved, although it then has nothing to commit. Its source now reports a failure at the deadline (`core.TestOnlyAMoveWithASaveOutlastsTheDeadline`).
+And after 10 minutes the task failed with "reported no exit", which discarded the save that it had waited for. A move that transfers now has only its own timeout (`TestHandoffAfterTheDeadlineCommitsTheSaveOfASignalledJob`).
+
+**The rest is a limit.** At the deadline the save is on one disk. Its outputs and logs commit only with three copies, and only into an unfinished task, so no decision at that time can include them.
+A rejection could keep the save as a recovery point for a requeue. That was not built: it would discard the call's outputs and the state that a tenant can download, and leave the work on one cell that is being drained or is failing.
+The rules put unsaved work before availability, P4 concerns deferred tasks, and a job that has exited keeps its task accepted in the same way.

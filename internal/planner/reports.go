@@ -144,12 +144,13 @@ func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitRe
 
 // failUnreportedTasks fails the started tasks of a connected cell that have reported no exit by exitTimeout
 // after their deadline. A job meets its deadline by its exit, however long its result then waits for copies.
+// A move that still transfers a save has a timeout of its own.
 func (p *Planner) failUnreportedTasks(now int64, cell *cellEntry) {
 	if cell.Record.Liveness != ledgerpb.Liveness_LIVENESS_CONNECTED || now < max(p.leaderSince, cell.connectedAt)+exitTimeout {
 		return
 	}
 	for old := range p.state.RereadTasks(cell.StartedTasks) {
-		if old.Cell == cell.name && !ledger.HasJobExited(old) && now >= old.Spec.Deadline+exitTimeout {
+		if old.Cell == cell.name && !ledger.HasJobExited(old) && old.Move == nil && now >= old.Spec.Deadline+exitTimeout {
 			task := lifecycle.CopyTask(old)
 			task.Failure = fmt.Sprintf("cell %q reported no exit within %v after the deadline", task.Cell, exitTimeout*time.Millisecond)
 			lifecycle.FinishTask(now, task, ledgerpb.Status_STATUS_FAILED)
