@@ -9,6 +9,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
 // advanceOverruns is advance for a shard whose jobs exit after runTime in one instance, whatever their durations.
@@ -164,4 +165,18 @@ func TestJobThatLostItsOverrunLeavesItsQuotaToALeaseUntilItsWindow(t *testing.T)
 
 	s.advanceEndless("lessee", minute)
 	s.expectStatus("job", pb.Status_STATUS_SUCCEEDED)
+}
+
+func TestLeaseEndsAtTheFirstGapOfItsRequestedProfile(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.submit("job", 1500, second, hour, mayOverrun)
+	s.advanceEndless("job", 5*second)
+	window := s.submit("window", 1500, 10*second, hour, startingAt(s.now+minute)).Reservation[0]
+	task := lifecycle.CopyTask(s.tasks["job"])
+	load := lifecycle.GetLoad(task.Spec)
+	lifecycle.ReplaceProfile(s.now, task, []timeline.Grant{{Start: s.now, End: window.Start, Load: load}, {Start: window.End, End: window.End + second, Load: load}})
+
+	require.NoError(t, s.planner.committer.CommitTasks(s.now, task))
+
+	expectEqual(t, "end of the lease", lifecycle.GetReservationEnd(task), window.Start)
 }

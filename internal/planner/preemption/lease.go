@@ -102,6 +102,9 @@ func (r *reconciliation) allotPower(o *occupant, segments []*ledgerpb.Segment) {
 	end := min(o.releaseAt, task.Lease.ExpiresAt)
 	demand := timeline.Demand{Load: lifecycle.GetLoad(task.Spec)}
 	for _, requested := range TruncateProfile(lifecycle.AppendGrants(nil, segments, r.now), end) {
+		if len(o.profile) > 0 && getEnd(o.profile) < requested.Start {
+			break
+		}
 		steps := r.budget.Steps(requested.Start)
 		for index := 0; index < len(steps) && steps[index].Start < requested.End; index++ {
 			grant, free := requested, steps[index].Free()
