@@ -3,7 +3,9 @@
 import json
 import os
 import socket
+import ssl
 import tempfile
+import threading
 import unittest
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
@@ -14,6 +16,7 @@ from unittest import mock
 
 import umbra
 from umbra._client import MAX_CONCURRENT_CALLS, format_directory_name
+from umbra._revocation import RevocationChecker, ServerIdentity
 from umbra._transport import Server, Transport
 
 SPEC = umbra.TaskSpec(power_watts=10, duration=timedelta(minutes=1), deadline=timedelta(hours=9), command=["true"])
@@ -58,6 +61,24 @@ class CallTest(unittest.TestCase):
             finally:
                 os._exit(1)
         self.assertEqual(os.waitpid(child_id, 0)[1], 0)
+
+    def test_fork_waits_for_the_last_revocation_request(self) -> None:
+        is_forking, answered = threading.Event(), []
+
+        def fetch_list(_: RevocationChecker, address: str) -> bool:
+            if address == "slow":
+                is_forking.wait()
+            answered.append(address)
+            return True
+
+        self.enterContext(mock.patch.object(RevocationChecker, "_fetch_list", fetch_list))
+        self.enterContext(mock.patch("umbra._fork.EXIT_TIMEOUT_SECONDS", 60))
+        RevocationChecker(["a", "b", "slow"], ssl.create_default_context()).is_revoked(ServerIdentity("a", 0))
+
+        os.register_at_fork(before=is_forking.set)  # It runs before the hooks that were registered earlier.
+        if not (child_id := os.fork()):
+            os._exit(len(answered))
+        self.assertEqual(os.waitstatus_to_exitcode(os.waitpid(child_id, 0)[1]), 3)
 
     def test_batch_returns_no_secret(self) -> None:
         task = self.client.submit_many({"secret": replace(SPEC, secrets={"KEY": "value"})})["secret"]

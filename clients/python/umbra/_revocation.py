@@ -10,6 +10,8 @@ from http.client import HTTPException, HTTPSConnection
 from queue import Empty, SimpleQueue
 from typing import Any, NamedTuple
 
+from umbra._fork import delay_fork_for
+
 REFRESH_SECONDS = 10
 FETCH_TIMEOUT_SECONDS = 1
 # How long a refresh waits for the other servers once a majority has answered.
@@ -69,7 +71,9 @@ class RevocationChecker:
         """Report whether a majority of the servers answered."""
         results: SimpleQueue[bool] = SimpleQueue()
         for address in self._addresses:
-            threading.Thread(target=lambda to: results.put(self._fetch_list(to)), args=[address], daemon=True).start()
+            thread = threading.Thread(target=lambda to: results.put(self._fetch_list(to)), args=[address], daemon=True)
+            thread.start()
+            delay_fork_for(thread)
         answer_count, majority_count = 0, len(self._addresses) // 2 + 1
         with suppress(Empty):
             for _ in self._addresses:

@@ -19,6 +19,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 from umbra._codec import JSON_CODEC, Codec
+from umbra._fork import delay_fork_for
 from umbra._model import Message
 from umbra._revocation import RevocationChecker, read_server_identity
 
@@ -125,11 +126,13 @@ class Server:
         # The thread must touch neither the TLS state nor a descriptor that the caller may close.
         duplicate = socket.fromfd(call_socket.fileno(), call_socket.family, call_socket.type)
         duplicate.setblocking(False)  # The two descriptors share that mode.
-        threading.Thread(target=probe_server, daemon=True).start()
+        thread = threading.Thread(target=probe_server, daemon=True)
+        thread.start()
         try:
             yield
         finally:
             finished.set()
+            delay_fork_for(thread)
 
     def close(self) -> None:
         with suppress(IndexError):
