@@ -15,7 +15,7 @@
 **Found by** the same script, which hung once on a busy host.
 
 **Cause.** A call waits for the revocation lists of a majority, so the thread that asks the last server can outlast it. A fork then copied a lock of OpenSSL that this thread held:
-the child's stack ended in `X509_STORE_CTX_get_by_subject`, in its first handshake. That was reproduced with a refresh in every call, no wait for the minority and 12 endpoints; with 3 endpoints, 680 forks did not show it.
+the child's stack ended in `X509_STORE_CTX_get_by_subject`, in its first handshake. One run on overloaded cores showed that, with a refresh in every call, no wait for the minority and 12 endpoints. 2,018 forks in four other runs did not, so stress runs cannot confirm the fix.
 
 **Fix.** A fork waits up to 2 s for the client's own threads. A TLS context for each process would not do, since OpenSSL also has global locks. A fork while another thread of the caller is in a call remains unsafe, as with any use of TLS.
 

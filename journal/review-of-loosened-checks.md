@@ -126,3 +126,8 @@ The same tester read these changes of other authors.
 | Change | Verdict |
 | --- | --- |
 | The demo must save every started job (6db1f2e8) | Approved. It restores the assertion from before 560e578f, less the jobs that never started on the cell, and keeps the count of moved jobs. |
+| A timeout at a raised limit is refused, and no longer restarts the job (8ff8170e) | Stricter. The new tests require the same epoch and all work, and the audit's `time_limits` has lost its margin of 3 s. |
+| The tests of a move's timeout for power follow the planner's wait (7a0951f8) | As strict for that design: each bound of the wait has a case, except `forbid_suspension`. |
+| A reused grant must cause no conflict, where it had to be refused (624319d9) | As strict. The refusal of a conflicting push keeps its test in `checkpoint`. |
+| An arriving move counts as a reservation; an urgent task that gains one in the same transaction explains a lease's lost save; a lease may restart for one window while it halves the remaining time; a victim may name an earlier window (3f1ee892) | Approved. Each has a planted violation beside it, and the quick set no longer tolerates a lost save. |
+| A job of higher priority that forbids suspension explains a lost save (3f1ee892) | Too wide: it also excused a task with ten minutes of slack that had not yet started. |
