@@ -36,9 +36,10 @@ func (p *Planner) newDemand(now int64, task *ledgerpb.Task, remainingWork int64)
 	spec, padding := task.Spec, lifecycle.GetPaddingTime(task)
 	slack := max(0, spec.Deadline-now-remainingWork/spec.Power)
 	start, latestStart := max(now, spec.EarliestStart), max(now, spec.Deadline-lifecycle.RejectionMargin)
-	if ledger.IsOverrunning(task) && !ledger.IsStarted(task) {
-		padding += lifecycle.MinOverrunStep // The instance spends half of a short lease on its next save.
-		latestStart = start                 // A window would outrank the leases, so two overruns would evict each other in turn.
+	needsLease := ledger.IsOverrunning(task) && !ledger.IsStarted(task)
+	if needsLease {
+		padding += preemption.ComputeInitialSaveTime(spec, slack)
+		latestStart = start // A window would outrank the leases, so two overruns would evict each other in turn.
 	}
 	if ledger.IsStarted(task) {
 		padding -= max(0, lifecycle.ProfilePadding-slack/2)
@@ -51,7 +52,7 @@ func (p *Planner) newDemand(now int64, task *ledgerpb.Task, remainingWork int64)
 	return timeline.Demand{
 		Load: lifecycle.GetLoad(spec), MinPower: spec.MinPower, Work: remainingWork + computeWork(spec, padding),
 		Start: start, LatestStart: latestStart, End: spec.Deadline - margin,
-		MinRun: computeMinRun(spec), IsContinuous: spec.ForbidSuspension,
+		MinRun: computeMinRun(spec), IsContinuous: spec.ForbidSuspension || needsLease,
 	}
 }
 

@@ -180,3 +180,14 @@ func TestLeaseEndsAtTheFirstGapOfItsRequestedProfile(t *testing.T) {
 
 	expectEqual(t, "end of the lease", lifecycle.GetReservationEnd(task), window.Start)
 }
+
+func TestLeaseTakesNothingOfTheCriticalShare(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.submit("overrun", 100, second, hour, asCritical, mayOverrun, withMemory(cellMemory))
+	s.advanceEndless("overrun", 5*second)
+	s.submit("other/standard", 1700, 10*minute, 10*minute+5*second)
+
+	s.submit("critical", 1700, 10*second, 20*second, asCritical)
+
+	s.expectStatus("critical", pb.Status_STATUS_STARTED)
+}

@@ -406,3 +406,30 @@ func TestJobThatForbidsSuspensionSavesOnItsStopSignalAfterACut(t *testing.T) {
 	}
 	require.ExpectedFailure(t, "stop-signal-needs-power", violation)
 }
+
+func TestRenewalOfALeasePostponesNoReservation(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("job", 1500, second, hour, mayOverrun, withGracePeriod(2*second), onPlatform("p0"))
+	s.advanceEndless("job", 5*second)
+	start := s.now + 10*second
+	s.submit("window", 1500, minute, hour, onPlatform("p0"), startingAt(start))
+	s.advance(7500)
+
+	s.planner.renewLeases(start-second, s.tasks["job"])
+	s.settle()
+
+	expectEqual(t, "start of the window", s.tasks["window"].Reservation[0].Start, start)
+}
+
+func TestOverrunRestartsOnlyOnALeaseThatHasItsGracePeriod(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("job", 1500, second, hour, mayOverrun, withGracePeriod(4*second), onPlatform("p0"))
+	s.advanceEndless("job", 5*second)
+	s.submit("window", 1500, minute, hour, onPlatform("p0"), startingAt(s.now+10*second))
+	s.awaitSave("job", 7*second)
+
+	s.handOff("job", 10*second)
+	s.advance(100)
+
+	s.expectStatus("job", pb.Status_STATUS_PENDING)
+}

@@ -129,7 +129,7 @@ func (t *tenantIndex) countTask(owner *tenant, task *ledgerpb.Task, sign int64) 
 			owner.startedBatch = owner.startedBatch.Plus(usage)
 		}
 	}
-	if task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL {
+	if task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL && task.Lease == nil {
 		owner.critical = owner.critical.Plus(usage)
 		if !isFutureBooking(task) {
 			t.critical = t.critical.Plus(usage)

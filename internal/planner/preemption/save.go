@@ -166,6 +166,15 @@ func getFenceTime(task *ledgerpb.Task) int64 {
 	return GetReleaseTime(task)
 }
 
+// ComputeInitialSaveTime returns what the lease of a restarted overrun must have for its next save. That is a short grace period
+// in full, within half of slack. A long one would keep the job from most leases, so it gets half of whichever it has.
+func ComputeInitialSaveTime(spec *ledgerpb.Spec, slack int64) int64 {
+	if spec.StopGracePeriod > maxInitialRun {
+		return minInitialRun
+	}
+	return max(minInitialRun, min(spec.StopGracePeriod, slack/2))
+}
+
 // computeInitialRunEnd returns until when an instance that has started on its lease runs before it saves: for half of that lease.
 // If the lease has room for the grace period, the run ends early enough for that. The result is 0 for any other instance.
 func computeInitialRunEnd(task *ledgerpb.Task) int64 {

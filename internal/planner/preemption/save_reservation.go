@@ -46,6 +46,10 @@ func (r *reconciliation) listShortSaves(state *ledger.State, link Link) (saves [
 		if task.Lease != nil && ledger.SavesOnStopSignal(task) {
 			demand := timeline.Demand{Load: lifecycle.GetLoad(task.Spec)}
 			end := min(start+task.Spec.StopGracePeriod, lifecycle.GetReservationEnd(task), task.Lease.ExpiresAt)
+			// A renewal gains power at the cost of a reservation only for a suspended job that is about to be evicted.
+			if previousEnd := lifecycle.GetReservationEnd(old); old.Lease != nil && !ledger.IsBorrowing(old) && (previousEnd > r.now || o.releaseAt == timeline.Forever) {
+				end = min(end, previousEnd)
+			}
 			save.power = timeline.Grant{Start: max(r.now, start, getEnd(o.profile)), End: end, Load: demand.ScaleLoad(task.Spec.MinPower)}
 		}
 		if save.getMissingTime() > 0 {
