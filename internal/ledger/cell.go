@@ -165,11 +165,15 @@ func AddReservations(budget *timeline.Timeline, task *ledgerpb.Task, cellName st
 	for _, segment := range segments {
 		load := footprint
 		load.Power, load.Heat = sign*segment.Power, sign*segment.Heat
-		budget.Add(time, segment.Start, footprint)
+		if time < segment.Start {
+			budget.Add(time, segment.Start, footprint)
+		}
 		budget.Add(segment.Start, segment.End, load)
 		time = segment.End
 	}
-	budget.Add(time, occupation.End, footprint)
+	if time < occupation.End {
+		budget.Add(time, occupation.End, footprint)
+	}
 }
 
 // countTask adds task to the cell's timeline, samples and totals, multiplied by sign, which is 1 or -1.

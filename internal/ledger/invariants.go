@@ -40,11 +40,11 @@ func (s *State) checkRecords(change *Change) error {
 		return fmt.Errorf("sequence=%d time=%d after sequence=%d time=%d: %w",
 			transaction.Sequence, transaction.Time, s.sequence, s.time, ErrOutOfOrder)
 	}
-	if hasDuplicate(transaction.Tasks, (*ledgerpb.Task).GetId) ||
-		hasDuplicate(transaction.Objects, (*ledgerpb.Object).GetId) ||
-		hasDuplicate(transaction.Cells, (*ledgerpb.Cell).GetName) ||
-		hasDuplicate(transaction.Quotas, (*ledgerpb.Quota).GetTenant) ||
-		hasDuplicate(transaction.Settings, (*ledgerpb.Setting).GetKey) {
+	if len(transaction.Tasks) > 1 && hasDuplicate(transaction.Tasks, (*ledgerpb.Task).GetId) ||
+		len(transaction.Objects) > 1 && hasDuplicate(transaction.Objects, (*ledgerpb.Object).GetId) ||
+		len(transaction.Cells) > 1 && hasDuplicate(transaction.Cells, (*ledgerpb.Cell).GetName) ||
+		len(transaction.Quotas) > 1 && hasDuplicate(transaction.Quotas, (*ledgerpb.Quota).GetTenant) ||
+		len(transaction.Settings) > 1 && hasDuplicate(transaction.Settings, (*ledgerpb.Setting).GetKey) {
 		return fmt.Errorf("transaction %d lists a record twice: %w", transaction.Sequence, ErrMalformed)
 	}
 	for index, cell := range transaction.Cells {
@@ -141,6 +141,16 @@ func checkCellBudget(cell *Cell, now int64) error {
 		return fmt.Errorf("cell %q is lost with %d unfenced jobs: %w", name, cell.JobCount, ErrEpochMismatch)
 	}
 	return cell.checkLeases(now)
+}
+
+// findFirstError is cmp.Or without a call for each comparison.
+func findFirstError(errs ...error) error {
+	for _, err := range errs {
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // hasCell reports whether the named cell exists after the transaction.

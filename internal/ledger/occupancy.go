@@ -28,12 +28,12 @@ const unboundedMemory = 1 << 60
 
 // GetCapacity returns the footprint that fits on the cell.
 func GetCapacity(cell *ledgerpb.Cell) timeline.Load {
-	return timeline.Footprint{timeline.Memory: cmp.Or(cell.Agent.GetMemoryBytes(), unboundedMemory), timeline.Storage: cell.Agent.GetStorageBytes(), timeline.Slots: MaxTasksPerCell, timeline.Devices: WholeDevice * cell.Agent.GetDevices().GetCount()}.ToLoad()
+	return timeline.NewFootprintLoad(cmp.Or(cell.Agent.GetMemoryBytes(), unboundedMemory), cell.Agent.GetStorageBytes(), MaxTasksPerCell, WholeDevice*cell.Agent.GetDevices().GetCount())
 }
 
 // GetVacancy returns the capacity that is not occupied at present. An advance reservation occupies only its slot.
 func (c *Cell) GetVacancy() timeline.Load {
-	return c.capacity.Minus(timeline.Footprint{timeline.Memory: c.ReservedMemory, timeline.Storage: c.ReservedStorage, timeline.Devices: c.ReservedDevices, timeline.Slots: int64(c.TaskCount() - c.evictedCount)}.ToLoad())
+	return c.capacity.Minus(timeline.NewFootprintLoad(c.ReservedMemory, c.ReservedStorage, int64(c.TaskCount()-c.evictedCount), c.ReservedDevices))
 }
 
 // countActiveTasks returns TaskCount without the instances that will not run again.
@@ -63,12 +63,12 @@ func ComputeReservedBytesWithPoints(spec *ledgerpb.Spec) int64 {
 
 // GetInstanceFootprint returns what an instance of the job occupies, apart from the storage of its object.
 func GetInstanceFootprint(spec *ledgerpb.Spec) timeline.Load {
-	return timeline.Footprint{timeline.Memory: spec.MemoryBytes, timeline.Storage: getInstanceStorage(spec), timeline.Slots: 1, timeline.Devices: spec.Resources.GetThousandths()}.ToLoad()
+	return timeline.NewFootprintLoad(spec.MemoryBytes, getInstanceStorage(spec), 1, spec.Resources.GetThousandths())
 }
 
 // GetExclusiveFootprint returns the memory and the devices of footprint, which a job holds exactly while its processes exist.
 func GetExclusiveFootprint(footprint timeline.Load) timeline.Load {
-	return timeline.Footprint{timeline.Memory: footprint.Get(timeline.Memory), timeline.Devices: footprint.Get(timeline.Devices)}.ToLoad()
+	return timeline.NewFootprintLoad(footprint.Get(timeline.Memory), 0, 0, footprint.Get(timeline.Devices))
 }
 
 // HasExclusiveFootprint reports whether the job needs memory or devices.
@@ -262,7 +262,7 @@ func (s *State) checkOccupancy(change *Change) error {
 		return nil
 	}
 	for _, replacement := range change.Tasks {
-		if err := cmp.Or(s.checkAdmission(change, replacement.Old, replacement.New), s.checkRequirements(replacement.Old, replacement.New), s.checkDevices(replacement.New)); err != nil {
+		if err := findFirstError(s.checkAdmission(change, replacement.Old, replacement.New), s.checkRequirements(replacement.Old, replacement.New), s.checkDevices(replacement.New)); err != nil {
 			return fmt.Errorf("task %d: %w", replacement.New.Id, err)
 		}
 	}

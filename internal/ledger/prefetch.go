@@ -79,6 +79,7 @@ func (s *State) PrefetchTasks(ids []uint64, keys *PrefetchKeys) {
 // PrefetchIndexes loads into the processor's caches the index entries and the cells under keys.
 func (s *State) PrefetchIndexes(keys *PrefetchKeys) {
 	cells := s.cells.Prefetch(keys.Cells, make([]*Cell, 0, PrefetchCount))
+	prefetch.Structs(s.heldQuotas.Prefetch(keys.Tenants, make([]*QuotaAmount, 0, PrefetchCount)))
 	s.tasks.byID.Prefetch(keys.IDs)
 	s.tasks.byRequest.Prefetch(keys.Requests)
 	prefetch.Structs(cells)

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -30,7 +29,7 @@ func (s *State) checkTask(transaction *ledgerpb.Transaction, old, task *ledgerpb
 	if err := s.checkPlacement(transaction, task); err != nil {
 		return err
 	}
-	if err := cmp.Or(s.checkEpoch(old, task), checkResult(old, task), checkCollection(old, task), checkDispatch(transaction.Time, task), checkGrants(old, task), s.checkStage(transaction, old, task), checkPhase(old, task)); err != nil {
+	if err := findFirstError(s.checkEpoch(old, task), checkResult(old, task), checkCollection(old, task), checkDispatch(transaction.Time, task), checkGrants(old, task), s.checkStage(transaction, old, task), checkPhase(old, task)); err != nil {
 		return err
 	}
 	if s.IsReconciling() && !IsStarted(old) && CompareVersions(task.Checkpoint.GetContent(), old.GetCheckpoint().GetContent()) > 0 {
@@ -39,7 +38,7 @@ func (s *State) checkTask(transaction *ledgerpb.Transaction, old, task *ledgerpb
 	if s.PredatesRestore(task.Id) && !IsStarted(old) && isNewPoint(old, task) {
 		return checkCheckpoint(transaction, old, task)
 	}
-	return cmp.Or(checkCheckpoint(transaction, old, task), checkPoints(old, task))
+	return findFirstError(checkCheckpoint(transaction, old, task), checkPoints(old, task))
 }
 
 func (s *State) checkIdentity(transaction *ledgerpb.Transaction, old, task *ledgerpb.Task) error {

@@ -95,6 +95,7 @@ func (p *Planner) RunWithPrepared(transaction *ledgerpb.Transaction, change *led
 	keys := &p.scratch.prefetchKeys
 	keys.Reset()
 	change.Prefetch(keys)
+	p.state.PrefetchIndexes(keys)
 	p.PrefetchIndexes(keys)
 	p.margins.Prefetch(transaction.Tasks)
 	p.state.RunWithPrepared(change, run)

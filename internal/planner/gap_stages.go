@@ -104,6 +104,9 @@ func (p *Planner) findProducersEnd(task *ledgerpb.Task) (end int64) {
 // followProducers adds what the transaction's tasks imply for the dispatched stages. A stage stops waiting for
 // an instance that has succeeded. It is recalled with any other end of that instance, and with its own.
 func (p *Planner) followProducers(transaction *ledgerpb.Transaction) {
+	if len(p.stages) == 0 && !slices.ContainsFunc(transaction.Tasks, ledger.IsBlocked) {
+		return
+	}
 	now := transaction.Time
 	// A recall appends to the tasks, and may concern an earlier one.
 	for pending := slices.Clone(transaction.Tasks); len(pending) > 0; pending = pending[1:] {

@@ -213,6 +213,7 @@ func (p *Planner) PrefetchIndexes(keys *ledger.PrefetchKeys) {
 	prefetch.Structs(tenants)
 	for _, cell := range cells {
 		prefetch.Struct(&cell.platform.queues.count)
+		prefetch.Struct(&cell.platform.plan.supply)
 	}
 }
 

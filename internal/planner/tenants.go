@@ -77,9 +77,9 @@ func (p *Planner) replaceTenantUsage(old, task *ledgerpb.Task) *tenant {
 		p.resetQuotaHolders(owner)
 	}
 	power, slotCount := owner.reserved.Power, owner.reserved.Get(timeline.Slots)
-	hasFreedWork := ledger.GetReservedQuota(task)[ledger.QuotaWork] < ledger.GetReservedQuota(old)[ledger.QuotaWork]
 	index.countTask(owner, old, -1)
 	index.countTask(owner, task, 1)
+	hasFreedWork := owner.awaitsLowerUsage() && ledger.GetReservedQuota(task)[ledger.QuotaWork] < ledger.GetReservedQuota(old)[ledger.QuotaWork]
 	if owner.liveTasks == 0 {
 		index.byName.Delete(owner.name)
 		index.totalWeight -= owner.weight
@@ -176,8 +176,11 @@ func getUsage(task *ledgerpb.Task) timeline.Load {
 // holdsReservation reports whether the task has a reservation on its cell or on the target of its move.
 func holdsReservation(task *ledgerpb.Task) bool { return ledger.HoldsQuota(task) }
 
+// awaitsLowerUsage reports whether the tenant has a waiter or a lease that a fall of its usage could promote.
+func (t *tenant) awaitsLowerUsage() bool { return t.demoted != nil || len(t.lesseeIDs) > 0 }
+
 func (t *tenantIndex) markUnderShare(owner *tenant) {
-	if (owner.demoted != nil || len(owner.lesseeIDs) > 0) && !owner.isUnderShare {
+	if owner.awaitsLowerUsage() && !owner.isUnderShare {
 		owner.isUnderShare = true
 		t.underShare = append(t.underShare, owner)
 	}

@@ -116,7 +116,7 @@ func (t *Timeline) fitStepByStep(demand *Demand, profile []Grant) ([]Grant, bool
 	// A run is a sequence of grants without a gap; run indexes the current one.
 	run, remainingBeforeRun := 0, remaining
 	latest := demand.End - DivideUp(remaining, demand.Load.Power)
-	steps, hasFootprint := t.Steps(demand.Start), demand.Footprint.footprint != Footprint{}
+	steps, hasFootprint := t.Steps(demand.Start), !demand.Footprint.footprint.isZero()
 	minLoad := demand.ScaleLoad(demand.MinPower)
 	minLoad.Power += demand.Headroom.Power
 	for index, end := 0, demand.Start; index < len(steps); {
@@ -146,7 +146,7 @@ func (t *Timeline) fitStepByStep(demand *Demand, profile []Grant) ([]Grant, bool
 		}
 		power := demand.findPower(step, start)
 		// Before its first grant, a job that cannot run needs no footprint either.
-		if hasFootprint && (power > 0 || len(profile) > 0 || demand.OccupiedFrom != 0) &&
+		if hasFootprint && (power > 0 || len(profile) > 0 || demand.OccupiedFrom != 0) && step.lacksFootprint(&demand.Footprint.footprint) &&
 			demand.Footprint.findShortResource(&step.Limit, &step.Reserved) != NoResource {
 			if demand.OccupiedFrom != 0 {
 				break

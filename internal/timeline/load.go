@@ -52,8 +52,10 @@ func (f *Footprint) subtract(other *Footprint) {
 
 func (f *Footprint) isZero() bool { return f[Memory]|f[Storage]|f[Slots]|f[Devices] == 0 }
 
-// ToLoad returns a load of f without power and heat.
-func (f Footprint) ToLoad() Load { return Load{footprint: f} }
+// NewFootprintLoad returns a load without power and heat.
+func NewFootprintLoad(memory, storage, slots, devices int64) Load {
+	return Load{footprint: Footprint{Memory: memory, Storage: storage, Slots: slots, Devices: devices}}
+}
 
 // Load is the resource vector: an amount of everything that a cell provides.
 type Load struct {
@@ -88,7 +90,7 @@ func (l *Load) locateAmount(resource Resource) *int64 {
 }
 
 // GetFootprint returns l without power and heat.
-func (l Load) GetFootprint() Load { return l.footprint.ToLoad() }
+func (l Load) GetFootprint() Load { return Load{footprint: l.footprint} }
 
 // Plus returns the sum of l and other.
 func (l Load) Plus(other Load) Load {

@@ -24,6 +24,13 @@ type Step struct {
 // Free returns the unreserved part of the limit. It is negative in an overcommitted step.
 func (s Step) Free() Load { return s.Limit.Minus(s.Reserved) }
 
+// lacksFootprint reports whether the step has less of a resource free than footprint, even of one that is 0 there.
+// Scans call it before findShortResource, because it is inlined and has one branch.
+func (s *Step) lacksFootprint(footprint *Footprint) bool {
+	limit, reserved := &s.Limit.footprint, &s.Reserved.footprint
+	return (limit[0]-reserved[0]-footprint[0])|(limit[1]-reserved[1]-footprint[1])|(limit[2]-reserved[2]-footprint[2])|(limit[3]-reserved[3]-footprint[3]) < 0
+}
+
 // Limit holds from Start until the next limit's Start.
 type Limit struct {
 	Start int64
@@ -262,12 +269,28 @@ func (t *Timeline) FindShortfall(grant Grant) (Shortfall, int64) {
 	return grant.Load.findShortfall(&step.Limit, &step.Reserved), max(step.Start, grant.Start)
 }
 
+// MeasureGrant returns the shortfall of FindShortfall, or else the power that is free throughout the interval of grant.
+func (t *Timeline) MeasureGrant(grant Grant) (shortfall Shortfall, freePower int64) {
+	steps, load, hasFootprint := t.Steps(grant.Start), &grant.Load, !grant.Load.footprint.isZero()
+	freePower = Forever
+	for index := 0; index == 0 || index < len(steps) && steps[index].Start < grant.End; index++ {
+		step := &steps[index]
+		if step.lacksDraw(load) || hasFootprint && step.lacksFootprint(&load.footprint) {
+			if shortfall := load.findShortfall(&step.Limit, &step.Reserved); shortfall.IsFound() {
+				return shortfall, 0
+			}
+		}
+		freePower = min(freePower, step.Limit.Power-step.Reserved.Power)
+	}
+	return noShortfall, freePower
+}
+
 // FindConflict is FindShortfall for a grant that the timeline already contains.
 func (t *Timeline) FindConflict(grant Grant) (Shortfall, int64) {
 	steps := t.Steps(grant.Start)
 	for index := 0; index < len(steps) && max(steps[index].Start, grant.Start) < grant.End; index++ {
 		// Only an overcommitted step can have a conflict, and most are not.
-		if step := &steps[index]; step.Reserved.findShortResource(&step.Limit, &noLoad) != NoResource {
+		if step := &steps[index]; step.Reserved.exceedsDrawLimit(&step.Limit) || step.lacksFootprint(&noLoad.footprint) {
 			others := step.Reserved.Minus(grant.Load)
 			if shortfall := grant.Load.findShortfall(&step.Limit, &others); shortfall.IsFound() {
 				return shortfall, max(step.Start, grant.Start)
@@ -286,7 +309,7 @@ func (t *Timeline) CanReserve(grant Grant) bool {
 func (t *Timeline) findShortStep(start, end int64, load *Load) *Step {
 	steps := t.Steps(start)
 	for index := 0; index < len(steps) && max(steps[index].Start, start) < end; index++ {
-		if step := &steps[index]; load.findShortResource(&step.Limit, &step.Reserved) != NoResource {
+		if step := &steps[index]; (step.lacksDraw(load) || step.lacksFootprint(&load.footprint)) && load.findShortResource(&step.Limit, &step.Reserved) != NoResource {
 			return step
 		}
 	}

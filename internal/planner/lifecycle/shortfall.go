@@ -21,10 +21,10 @@ func GetRequestedGrant(start int64, task *ledgerpb.Task, footprint timeline.Load
 
 // FindShortfallOf is FindShortfall for any grant.
 func FindShortfallOf(budget *timeline.Timeline, grant timeline.Grant) Cause {
-	if free := budget.MinimumFree(grant.Start, grant.End); grant.Load.FitsIn(free) {
-		return NewCause(umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET, umbrav1.Resource_RESOURCE_POWER, grant.Load.Power, free.Power)
+	shortfall, freePower := budget.MeasureGrant(grant)
+	if !shortfall.IsFound() {
+		return NewCause(umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET, umbrav1.Resource_RESOURCE_POWER, grant.Load.Power, freePower)
 	}
-	shortfall, _ := budget.FindShortfall(grant)
 	cause, _ := ToCause(shortfall)
 	return cause
 }

@@ -24,7 +24,7 @@ func (m *Monitor) readAllowance(platform string) int64 {
 func (m *Monitor) loadAllowances() {
 	for cell := range m.state.Cells("") {
 		if allowance := m.readAllowance(cell.Record.Platform); allowance > 0 {
-			m.cellLinks[cell.Name] = cellLink{allowance: allowance}
+			m.cellLinks[cell.Name], m.mayHaveSlowLink = cellLink{allowance: allowance}, true
 		}
 	}
 }

@@ -49,6 +49,7 @@ func (m *Monitor) RecordLinkStatus(now int64, name string, status LinkStatus) {
 		m.livenessQueue.Push(cell.Name)
 	}
 	link.allowance, link.lag = status.Allowance, status.Lag
+	m.mayHaveSlowLink = m.mayHaveSlowLink || link.allowance > minStoredAllowance
 	m.cellLinks[name], m.heartbeats[name] = link, now
 	for _, neighborName := range status.LiveNeighbors {
 		if neighbor := m.state.Cell(neighborName); neighbor != nil && neighbor.Record.Platform == cell.Record.Platform {
@@ -142,5 +143,5 @@ func (m *Monitor) getLastAcknowledgement(name string) int64 {
 
 // HasSlowLink reports whether the round trip of the named cell's ground link exceeds about 250 ms.
 func (m *Monitor) HasSlowLink(name string) bool {
-	return m.cellLinks[name].allowance > minStoredAllowance
+	return m.mayHaveSlowLink && m.cellLinks[name].allowance > minStoredAllowance
 }

@@ -27,8 +27,10 @@ type Monitor struct {
 	links map[string]groundLink
 
 	// The remaining fields are local to one term of leadership.
-	heartbeats            map[string]int64
-	cellLinks             map[string]cellLink
+	heartbeats map[string]int64
+	cellLinks  map[string]cellLink
+	// mayHaveSlowLink is false while cellLinks has never had a slow link, which spares each exit a lookup.
+	mayHaveSlowLink       bool
 	silences              map[string]platformSilence
 	contacts              map[string]*contactHistory
 	leaderSince, lastScan int64

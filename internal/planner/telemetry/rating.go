@@ -101,7 +101,7 @@ func ComputeRating(cell *ledgerpb.Cell) timeline.Load {
 	if ledger.IsGround(cell) {
 		return timeline.Load{}
 	}
-	rating := timeline.Footprint{timeline.Memory: unrated, timeline.Storage: unrated, timeline.Devices: unrated, timeline.Slots: ledger.MaxTasksPerCell}.ToLoad()
+	rating := timeline.NewFootprintLoad(unrated, unrated, ledger.MaxTasksPerCell, unrated)
 	if cell.Agent != nil {
 		rating = ledger.GetCapacity(cell)
 	}
