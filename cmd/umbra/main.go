@@ -41,7 +41,7 @@ func runCommand(ctx context.Context, arguments []string, stdin io.Reader, stdout
 }
 
 // version is the latest release in CHANGELOG.md.
-const version = "0.3.0"
+const version = "0.4.0"
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
