@@ -355,15 +355,16 @@ func TestRenewedLeaseTakesNoQuotaFromALeaseThatNeedsASave(t *testing.T) {
 
 func TestExtendedJobThatForbidsSuspensionIsThrottledWhileItsVictimSaves(t *testing.T) {
 	s := newTestShard(t, 3, 1)
-	s.submit("job", 1600, 10*minute, hour, asBatch, asProgram, withoutSuspension, withGracePeriod(2*second), onPlatform("p0"))
-	s.submit("other/extended", 800, 2*second, 22*second, asCritical, withLongMaxDuration, withoutSuspension, withMinPower(100), onPlatform("p0"))
+	s.submit("job", 1000, 10*minute, hour, asBatch, asProgram, withoutSuspension, withGracePeriod(2*second), onPlatform("p0"))
+	s.submit("unable-to-save", 600, 10*minute, hour, asBatch, withoutSuspension, onPlatform("p0"))
+	s.submit("other/extended", 1500, second, 22*second, asCritical, withLongMaxDuration, withoutSuspension, withMinPower(100), onPlatform("p0"))
 
 	for end := s.now + 15*second; s.now < end && s.tasks["job"].Move == nil; {
 		s.advanceOverruns(longRunTime, 50)
 	}
 
 	s.expectSave("job")
-	expectEqual(t, "power of the saving job", s.sumPower("job"), 1600)
+	expectEqual(t, "power of the saving job", s.sumPower("job"), 1000)
 }
 
 func TestCriticalWindowEvictsNoJobForALaterWindow(t *testing.T) {

@@ -51,6 +51,8 @@ type taskHistory struct {
 	// isLosingProfile is set during a transaction that stops or fences that instance, and shortenedEpoch is its epoch if its evictor was an urgent higher rank then.
 	isLosingProfile bool
 	shortenedEpoch  uint64
+	// lostProfileAt is when the last such transaction committed.
+	lostProfileAt time.Duration
 	// wasDrained is set if its cell has been draining since then.
 	wasDrained bool
 	// displacerIDs lists the tasks that have each explained one restart.
@@ -97,6 +99,9 @@ func (c *contentionChecker) observeTask(old, task *ledgerpb.Task) {
 		c.gainerIDs = append(c.gainerIDs, task.Id)
 	}
 	history.isLosingProfile = occupiesMemory(old) && getStop(old) == nil && (getStop(task) != nil || task.Epoch != old.Epoch)
+	if history.isLosingProfile {
+		history.lostProfileAt = c.shard.cluster.Now()
+	}
 	if task.Status == ledgerpb.Status_STATUS_REJECTED {
 		c.checkRejection(task)
 	}
@@ -243,7 +248,8 @@ func (c *contentionChecker) mayShortenSave(other *ledgerpb.Task, stopped *job) b
 		end = min(end, windows[0].Start)
 	}
 	// A running job that forbids suspension would lose its own work in a wait.
-	isUninterruptible := other.Spec.ForbidSuspension && (hasStartedEarlier || other.Spec.Priority > task.Spec.Priority) && occupiesMemory(other) && c.histories[task.Id].evictorID == other.Id
+	isRunning := history.instance != nil && history.instance.task.Epoch == other.Epoch && history.startedAt <= c.histories[task.Id].lostProfileAt
+	isUninterruptible := other.Spec.ForbidSuspension && (hasStartedEarlier || isRunning && other.Spec.Priority > task.Spec.Priority) && occupiesMemory(other) && c.histories[task.Id].evictorID == other.Id
 	return mayOutrank && (isUninterruptible || end-c.shard.time < other.Spec.Duration*other.Spec.Power/other.Spec.MinPower+maxSaveTime+rejectionMargin)
 }
 

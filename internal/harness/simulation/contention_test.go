@@ -151,6 +151,17 @@ func (f contentionFixture) stopJobForLaterUninterruptibleJob(priority umbrav1.Pr
 	f.checkSaveTime(f.job)
 }
 
+// stopJobForUninterruptibleStart stops the job for the start of a critical task with ample slack, whose instance begins before that stop reaches the cell.
+func (f contentionFixture) stopJobForUninterruptibleStart() {
+	task := f.addTask("competitor", "p0-c0", umbrav1.Priority_PRIORITY_CRITICAL, 600_000)
+	task.Status, task.Spec.ForbidSuspension = ledgerpb.Status_STATUS_STARTED, true
+	f.requestStop(task.Id)
+	f.shard.cluster.Schedule(time.Second, func() {})
+	f.shard.cluster.RunUntil(time.Second, nil)
+	f.checkRestart(&job{task: task})
+	f.checkSaveTime(f.job)
+}
+
 // restartJobAfterReclaim exhausts the job's restarts, and adds one after a competitor has ended its loan with ownerStatus.
 func (f contentionFixture) restartJobAfterReclaim(lease *ledgerpb.Lease, ownerCell string, ownerStatus ledgerpb.Status) {
 	f.restartJob(4)
@@ -219,6 +230,7 @@ func TestContentionCheckerFindsPlantedViolations(t *testing.T) {
 		"arriving move can wait":           {func(f contentionFixture) { f.stopLeaseForMove(60_000) }, "save time:"},
 		"later critical job cannot pause":  {func(f contentionFixture) { f.stopJobForLaterUninterruptibleJob(critical) }, ""},
 		"later batch job cannot pause":     {func(f contentionFixture) { f.stopJobForLaterUninterruptibleJob(batch) }, "save time:"},
+		"such a job only begins":           {contentionFixture.stopJobForUninterruptibleStart, "save time:"},
 		"reclaim from a lease":             {func(f contentionFixture) { f.restartJobAfterReclaim(lease, "p0-c0", started) }, ""},
 		"reclaim from a reservation":       {func(f contentionFixture) { f.restartJobAfterReclaim(nil, "p0-c0", started) }, "restarts:"},
 		"reclaim on another cell":          {func(f contentionFixture) { f.restartJobAfterReclaim(lease, "p0-c1", started) }, "restarts:"},

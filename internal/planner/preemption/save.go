@@ -86,7 +86,7 @@ func FindSaveEnd(link Link, now int64, task *ledgerpb.Task, victims []Victim) (s
 			}
 		}
 	}
-	victims = slices.DeleteFunc(victims, func(victim Victim) bool { return FindSaveStart(now, victim.Task) == timeline.Forever })
+	victims = slices.DeleteFunc(slices.Clone(victims), func(victim Victim) bool { return FindSaveStart(now, victim.Task) == timeline.Forever })
 	var stateBytes int64
 	for _, victim := range victims {
 		if victim.IsFenced {
