@@ -29,10 +29,13 @@ type PublishTelemetryRequest struct {
 	Incarnation uint64 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Sequence    uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// After this time the cells fall back to a conservative limit.
-	ValidUntil    *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=valid_until,json=validUntil,proto3" json:"valid_until,omitempty"`
-	Cells         []*CellTelemetry       `protobuf:"bytes,4,rep,name=cells,proto3" json:"cells,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ValidUntil *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=valid_until,json=validUntil,proto3" json:"valid_until,omitempty"`
+	Cells      []*CellTelemetry       `protobuf:"bytes,4,rep,name=cells,proto3" json:"cells,omitempty"`
+	// In place of cells: a binary PublishTelemetryRequest with only that field, of
+	// at most 16 MiB, compressed with Zstandard.
+	CompressedCells []byte `protobuf:"bytes,5,opt,name=compressed_cells,json=compressedCells,proto3" json:"compressed_cells,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PublishTelemetryRequest) Reset() {
@@ -89,6 +92,13 @@ func (x *PublishTelemetryRequest) GetValidUntil() *timestamppb.Timestamp {
 func (x *PublishTelemetryRequest) GetCells() []*CellTelemetry {
 	if x != nil {
 		return x.Cells
+	}
+	return nil
+}
+
+func (x *PublishTelemetryRequest) GetCompressedCells() []byte {
+	if x != nil {
+		return x.CompressedCells
 	}
 	return nil
 }
@@ -350,13 +360,14 @@ var File_umbra_v1_telemetry_proto protoreflect.FileDescriptor
 
 const file_umbra_v1_telemetry_proto_rawDesc = "" +
 	"\n" +
-	"\x18umbra/v1/telemetry.proto\x12\bumbra.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc3\x01\n" +
+	"\x18umbra/v1/telemetry.proto\x12\bumbra.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xee\x01\n" +
 	"\x17PublishTelemetryRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12;\n" +
 	"\vvalid_until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"validUntil\x12-\n" +
-	"\x05cells\x18\x04 \x03(\v2\x17.umbra.v1.CellTelemetryR\x05cells\"\x1a\n" +
+	"\x05cells\x18\x04 \x03(\v2\x17.umbra.v1.CellTelemetryR\x05cells\x12)\n" +
+	"\x10compressed_cells\x18\x05 \x01(\fR\x0fcompressedCells\"\x1a\n" +
 	"\x18PublishTelemetryResponse\"\xcb\x04\n" +
 	"\rCellTelemetry\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +

@@ -11,8 +11,10 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/keepalive"
 
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
+	"github.com/kobalt-orbital/umbra/internal/cluster/publication"
 )
 
 // groundLinkOptions let a handshake and a keepalive cross a slow link that other traffic fills.
@@ -76,8 +78,11 @@ func (c *Connection) getClient() (*client.Client, error) {
 	return cluster, nil
 }
 
-// Invoke implements grpc.ClientConnInterface.
+// Invoke implements grpc.ClientConnInterface. It compresses a publication.
 func (c *Connection) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
+	if telemetry, isPublication := request.(*umbrav1.PublishTelemetryRequest); isPublication {
+		request = publication.CompressCells(telemetry)
+	}
 	for {
 		cluster, err := c.getClient()
 		if err != nil {

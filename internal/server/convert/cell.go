@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/cluster/publication"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
@@ -179,14 +180,18 @@ func ToPublications(request *umbrav1.PublishTelemetryRequest) ([]*ledgerpb.Publi
 	var c Checker
 	c.requireField("valid_until", request.ValidUntil != nil)
 	validUntil := max(1, c.ConvertTimestamp("valid_until", request.ValidUntil)) // The ledger reads 0 as never.
-	if c.CheckCount("cells", len(request.Cells), maxPublishedCells); c.err != nil {
+	cells, err := publication.ReadCells(request)
+	if err != nil {
+		c.Fail("compressed_cells", "%v", err)
+	}
+	if c.CheckCount("cells", len(cells), maxPublishedCells); c.err != nil {
 		return nil, c.err
 	}
-	publications := make([]*ledgerpb.Publication, len(request.Cells))
-	seen := make(map[string]bool, len(request.Cells))
+	publications := make([]*ledgerpb.Publication, len(cells))
+	seen := make(map[string]bool, len(cells))
 	var forecast []*umbrav1.ForecastStep
 	repeatedStepCount := 0
-	for index, cell := range request.Cells {
+	for index, cell := range cells {
 		if !cell.RepeatsForecast {
 			forecast = cell.Forecast
 		} else if index == 0 || len(cell.Forecast) > 0 {
