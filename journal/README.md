@@ -530,6 +530,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A restore returned a moved platform to its former shard | [bug-restore-reverts-platform-move](bug-restore-reverts-platform-move.md) |
 | An earlier release finished a restore without the listed versions | [bug-mixed-restore-deletes-outputs](bug-mixed-restore-deletes-outputs.md) |
 | A restore rejected a cancelled stage | [bug-restore-rejects-cancelled-stage](bug-restore-rejects-cancelled-stage.md) |
+| A restore changed the inputs of a stage that had begun | [bug-restore-adds-input-to-stage](bug-restore-adds-input-to-stage.md) |
 | A restore requeued an expired dependency | [bug-restore-reopens-expired-dependency](bug-restore-reopens-expired-dependency.md) |
 | A restore dropped the shortening of a deadline | [bug-restore-drops-shortened-deadline](bug-restore-drops-shortened-deadline.md) |
 | A restore failed a task that had attempts left | [bug-restore-fails-task-with-attempts-left](bug-restore-fails-task-with-attempts-left.md) |

@@ -127,8 +127,8 @@ func (w *workspace) captureVersion(ctx context.Context, operation *core.Operatio
 			request.AddedDigests[output.Name] = output.Digest
 		}
 		if request.Metadata, err = json.Marshal(snapshotLabel{
-			LastProducerID: ledger.FindLastProducerID(task.Spec),
-			Tenant:         task.Tenant, RequestID: task.RequestId, WorkDone: plan.workDone, OutputCount: operation.OutputCount + uint64(len(plan.addedOutputs)),
+			LastProducerID: ledger.FindLastProducerID(task.Spec), FailedDependencyMask: ledger.EncodeFailedDependencies(task.Spec),
+			Tenant: task.Tenant, RequestID: task.RequestId, WorkDone: plan.workDone, OutputCount: operation.OutputCount + uint64(len(plan.addedOutputs)),
 			OutputsAheadCount: result.OutputsAheadCount, Image: w.describeImage(ctx, operation, request), Exit: describeExit(operation.Exit, result),
 		}); err != nil {
 			return err

@@ -23,6 +23,8 @@ type snapshotLabel struct {
 	Exit *ledgerpb.StoredExit `json:"exit,omitempty"`
 	// LastProducerID is StoredVersion.LastProducerId.
 	LastProducerID uint64 `json:"last_producer_id,omitempty"`
+	// FailedDependencyMask is StoredVersion.FailedDependencyMask.
+	FailedDependencyMask []byte `json:"failed_dependency_mask,omitempty"`
 }
 
 func readLabel(snapshot checkpoint.Snapshot) (label snapshotLabel, exists bool) {
@@ -55,7 +57,8 @@ func (c *cell) listVersions() ([]*ledgerpb.StoredVersion, error) {
 		for _, snapshot := range snapshots {
 			if label, hasLabel := readLabel(snapshot); hasLabel || !snapshot.State.Exists() {
 				versions = append(versions, &ledgerpb.StoredVersion{
-					ObjectId: uint64(id), Tenant: label.Tenant, RequestId: label.RequestID, Exit: label.Exit, LastProducerId: label.LastProducerID,
+					ObjectId: uint64(id), Tenant: label.Tenant, RequestId: label.RequestID, Exit: label.Exit,
+					LastProducerId: label.LastProducerID, FailedDependencyMask: label.FailedDependencyMask,
 					Checkpoint: &ledgerpb.Checkpoint{
 						Content: describeSnapshot(snapshot), WorkDone: label.WorkDone, OutputCount: label.OutputCount, OutputsAheadCount: label.OutputsAheadCount,
 					},

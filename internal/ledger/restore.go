@@ -84,7 +84,9 @@ func CountDecisions(version uint64) uint64 {
 // FindLastProducerID returns StoredVersion.LastProducerId for an instance with spec.
 func FindLastProducerID(spec *ledgerpb.Spec) (id uint64) {
 	for _, input := range spec.Inputs {
-		id = max(id, input.TaskId)
+		if !IsFailedDependency(spec, input.Task) {
+			id = max(id, input.TaskId)
+		}
 	}
 	return id
 }

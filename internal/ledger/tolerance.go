@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -49,4 +50,40 @@ func SetFailedDependencies(spec *ledgerpb.Spec, requestIDs []string) {
 			spec.Inputs = append(spec.Inputs, input)
 		}
 	}
+}
+
+// EncodeFailedDependencies returns a bit for each element of ListDependencies, which is set if spec runs without that task. It returns nil without a tolerance.
+func EncodeFailedDependencies(spec *ledgerpb.Spec) (mask []byte) {
+	if spec.GetPipeline().GetTolerance() == nil {
+		return nil
+	}
+	for index, requestID := range slices.Collect(ListDependencies(spec)) {
+		if index%8 == 0 {
+			mask = append(mask, 0)
+		}
+		if IsFailedDependency(spec, requestID) {
+			mask[index/8] |= 1 << (index % 8)
+		}
+	}
+	return mask
+}
+
+// AdoptFailedDependencies makes task, a new record, run without the dependencies in mask, a result of EncodeFailedDependencies.
+// It returns false if the task runs without another one, whose input it cannot regain. An empty mask changes nothing.
+func AdoptFailedDependencies(task *ledgerpb.Task, mask []byte) bool {
+	if present := EncodeFailedDependencies(task.Spec); len(mask) != len(present) || bytes.Equal(mask, present) {
+		return true
+	}
+	var failedIDs []string
+	for index, requestID := range slices.Collect(ListDependencies(task.Spec)) {
+		if mask[index/8]&(1<<(index%8)) != 0 {
+			failedIDs = append(failedIDs, requestID)
+		} else if IsFailedDependency(task.Spec, requestID) {
+			return false
+		}
+	}
+	spec := ReviseSpec(task)
+	spec.Inputs, spec.Pipeline = ListSubmittedInputs(spec), CopyMessage(spec.Pipeline)
+	SetFailedDependencies(spec, failedIDs)
+	return true
 }

@@ -139,7 +139,8 @@ func (m *restoreModel) updateInventories() {
 			if content := object.GetContent(); ledger.HasData(content) && ledger.FindReplica(object, cell).GetVerified() {
 				inventory.Versions = append(inventory.Versions, &pb.StoredVersion{
 					ObjectId: task.Id, Tenant: task.Tenant, RequestId: requestID, Exit: m.exits[[3]uint64{task.Id, content.Epoch, content.Sequence}],
-					Checkpoint: &pb.Checkpoint{Content: content, OutputCount: task.Checkpoint.OutputCount},
+					Checkpoint:     &pb.Checkpoint{Content: content, OutputCount: task.Checkpoint.OutputCount},
+					LastProducerId: ledger.FindLastProducerID(task.Spec), FailedDependencyMask: ledger.EncodeFailedDependencies(task.Spec),
 				})
 			}
 		}

@@ -40,7 +40,7 @@ func (p *Planner) reconcileInventory(now int64, cellName string, inventory *ledg
 	return p.replicas.ReconcileInventory(now, cellName, inventory)
 }
 
-// finishRestore also unblocks each task that has adopted a version. Its dependencies had succeeded, whatever the
+// finishRestore also unblocks each task that has adopted a version. Its dependencies had ended, whatever the
 // restore has made of them. It stays blocked only for a producer that must run again to complete its outputs.
 func (p *Planner) finishRestore(now int64, command *ledgerpb.FinishRestoreCommand) *ledgerpb.Result {
 	wasReconciling := p.state.IsReconciling()
@@ -48,12 +48,12 @@ func (p *Planner) finishRestore(now int64, command *ledgerpb.FinishRestoreComman
 	if !wasReconciling || p.state.IsReconciling() {
 		return result
 	}
-	lacksOutputs := func(id uint64) bool {
-		producer := p.state.Task(id)
-		return producer != nil && ledger.NeedsObject(producer.Spec)
-	}
 	for _, object := range p.state.Objects() {
 		old := p.state.Task(object.Id)
+		lacksOutputs := func(id uint64) bool {
+			producer := p.state.Task(id)
+			return producer != nil && ledger.NeedsObject(producer.Spec) && !ledger.IsFailedDependency(old.Spec, producer.RequestId)
+		}
 		if ledger.IsBlocked(old) && ledger.GetResumePoint(old) != nil && !slices.ContainsFunc(old.Spec.Pipeline.BlockerIds, lacksOutputs) {
 			task := lifecycle.CopyTask(old)
 			p.dependencies.UnblockTask(task)
@@ -220,6 +220,7 @@ func (p *Planner) reopenRestoredTask(now int64, finished *ledgerpb.Task, requeue
 	}
 	transaction := p.committer.NewTransaction(now, task)
 	transaction.RequeuedTask, transaction.RequeuedDecision = predecessor, finished.Decision
+	p.dependencies.RemoveMarker(transaction, task.Id)
 	if cancelledDependency != nil {
 		dependency.AddMarker(transaction, cancelledDependency)
 	}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -24,14 +23,18 @@ func (s *testShard) failTask(requestID string) {
 	s.settle()
 }
 
-func (s *testShard) expectInputs(requestID, expected string) {
-	s.Helper()
+func formatInputPaths(task *pb.Task) string {
 	var paths []string
-	for _, input := range s.tasks[requestID].Spec.Inputs {
+	for _, input := range task.Spec.Inputs {
 		paths = append(paths, input.Path)
 	}
+	return fmt.Sprint(paths)
+}
+
+func (s *testShard) expectInputs(requestID, expected string) {
+	s.Helper()
 	expectEqual(s.TB, "status of "+requestID, s.tasks[requestID].Status, pb.Status_STATUS_SUCCEEDED)
-	expectEqual(s.TB, "inputs of "+requestID, fmt.Sprint(paths), expected)
+	expectEqual(s.TB, "inputs of "+requestID, formatInputPaths(s.tasks[requestID]), expected)
 }
 
 func TestConsumerToleratesAShareOfFailures(t *testing.T) {
@@ -66,34 +69,82 @@ func TestConsumerToleratesAShareOfFailures(t *testing.T) {
 	s.expectInputs("most", "[tile1 tile2]")
 }
 
-func TestRestoredConsumerResumesWithTheInputsOfItsCheckpoint(t *testing.T) {
+// submitTilePrograms submits three programs, and a consumer that tolerates the failure of one.
+func submitTilePrograms(t *testing.T) *testShard {
 	s := newTestShard(t, 3, 2)
-	tileIDs := listRequestIDs("tile", 3)
-	for _, requestID := range tileIDs {
+	for _, requestID := range listRequestIDs("tile", 3) {
 		s.submit(requestID, 100, minute, 10*hour, asProgram, dependingOn())
 	}
 	s.submit("consumer", 100, minute, 10*hour, asProgram, readingTiles(1))
-	m := newRestoreModel(s, 0)
-	s.failTask("tile0")
-	for _, requestID := range tileIDs[1:] {
-		m.storeVersion(s.tasks[requestID], &pb.StoredExit{})
+	return s
+}
+
+// saveConsumer lets each running tile succeed, and the consumer then save its state.
+func (m *restoreModel) saveConsumer() {
+	m.finishTiles()
+	m.expectStatus("consumer", pb.Status_STATUS_STARTED)
+	m.storeVersion(m.tasks["consumer"], nil)
+}
+
+func (m *restoreModel) finishTiles() {
+	for _, requestID := range listRequestIDs("tile", 3) {
+		if ledger.IsStarted(m.tasks[requestID]) {
+			m.storeVersion(m.tasks[requestID], &pb.StoredExit{})
+		}
 	}
-	s.advance(second)
-	s.expectStatus("consumer", pb.Status_STATUS_STARTED)
-	m.storeVersion(s.tasks["consumer"], nil)
-	savedInputCount := len(s.tasks["consumer"].Spec.Inputs)
+	m.advance(second)
+}
+
+func (m *restoreModel) expectResumedConsumer(expectedPaths string) {
+	m.Helper()
+	m.expectStatus("consumer", pb.Status_STATUS_STARTED)
+	expectEqual(m.TB, "consumer has a resume point", ledger.GetResumePoint(m.tasks["consumer"]) != nil, true)
+	expectEqual(m.TB, "inputs of consumer", formatInputPaths(m.tasks["consumer"]), expectedPaths)
+}
+
+func TestRestoredConsumerResumesWithTheInputsOfItsCheckpoint(t *testing.T) {
+	for failedID, expectedPaths := range map[string]string{"tile0": "[tile1 tile2]", "tile2": "[tile0 tile1]"} {
+		m := newRestoreModel(submitTilePrograms(t), 0)
+		m.failTask(failedID)
+		m.saveConsumer()
+
+		m.restoreBackup()
+		m.finishRestore(true)
+		m.advance(second)
+
+		m.expectResumedConsumer(expectedPaths)
+		m.expectStatus(failedID, pb.Status_STATUS_STARTED)
+		m.finishTiles()
+		m.expectResumedConsumer(expectedPaths)
+	}
+}
+
+func TestRestoredConsumerKeepsTheInputOfARequeuedDependency(t *testing.T) {
+	s := submitTilePrograms(t)
+	s.hasManualExits = true
+	s.failTask("tile0")
+	m := newRestoreModel(s, 0)
+	m.tryWithFinished(newRequeueCommand("tile0", &pb.Amendment{}))
+	m.advance(second)
+	m.saveConsumer()
 
 	m.restoreBackup()
 	m.finishRestore(true)
-	if tile := s.tasks["tile0"]; ledger.IsStarted(tile) {
-		m.storeVersion(tile, &pb.StoredExit{})
-	}
-	s.advance(second)
+	m.advance(second)
 
-	s.expectStatus("consumer", pb.Status_STATUS_STARTED)
-	var violation error
-	if consumer := s.tasks["consumer"]; ledger.GetResumePoint(consumer) != nil && len(consumer.Spec.Inputs) != savedInputCount {
-		violation = fmt.Errorf("the consumer resumes with %d inputs, expected the %d of its checkpoint", len(consumer.Spec.Inputs), savedInputCount)
-	}
-	require.ExpectedFailure(t, "restore-adds-input-to-stage", violation)
+	m.expectResumedConsumer("[tile0 tile1 tile2]")
+}
+
+func TestRestoredConsumerIsRejectedIfAnInputOfItsCheckpointFails(t *testing.T) {
+	m := newRestoreModel(submitTilePrograms(t), 0)
+	m.saveConsumer()
+	m.updateInventories()
+	delete(m.tasks, "tile0") // No inventory then lists its result.
+	m.restoreBackup()
+	m.finishRestore(true)
+	m.advance(second)
+
+	m.failTask("tile0")
+
+	m.expectDecision("consumer", rejected, "DEPENDENCY_FAILED")
 }

@@ -248,7 +248,7 @@ func newLabel(capture *core.Operation, result core.Result) *ledgerpb.StoredVersi
 		exit.Failure = cmp.Or(exit.Failure, result.Failure)
 	}
 	return &ledgerpb.StoredVersion{
-		ObjectId: capture.ID, Tenant: capture.Task.Tenant, RequestId: capture.Task.RequestId, Exit: exit,
+		ObjectId: capture.ID, Tenant: capture.Task.Tenant, RequestId: capture.Task.RequestId, Exit: exit, FailedDependencyMask: ledger.EncodeFailedDependencies(capture.Task.Spec),
 		Checkpoint: &ledgerpb.Checkpoint{
 			Content: result.Content, WorkDone: capture.WorkDone, OutputCount: capture.OutputCount + uint64(len(result.Outputs)), OutputsAheadCount: result.OutputsAheadCount,
 		},

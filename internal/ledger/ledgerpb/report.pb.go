@@ -2247,8 +2247,10 @@ type StoredVersion struct {
 	LastBlockerId uint64 `protobuf:"varint,7,opt,name=last_blocker_id,json=lastBlockerId,proto3" json:"last_blocker_id,omitempty"`
 	// Only in TaskNotice.requeue: the lowest ids of the unfinished dependencies, in ascending order, up to ledger.MaxNoticeBlockers.
 	FirstBlockerIds []uint64 `protobuf:"varint,12,rep,packed,name=first_blocker_ids,json=firstBlockerIds,proto3" json:"first_blocker_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The dependencies without which the instance ran; see ledger.EncodeFailedDependencies. Empty without a FailureTolerance, or if an agent that did not record it has captured the version.
+	FailedDependencyMask []byte `protobuf:"bytes,13,opt,name=failed_dependency_mask,json=failedDependencyMask,proto3" json:"failed_dependency_mask,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *StoredVersion) Reset() {
@@ -2333,6 +2335,13 @@ func (x *StoredVersion) GetLastBlockerId() uint64 {
 func (x *StoredVersion) GetFirstBlockerIds() []uint64 {
 	if x != nil {
 		return x.FirstBlockerIds
+	}
+	return nil
+}
+
+func (x *StoredVersion) GetFailedDependencyMask() []byte {
+	if x != nil {
+		return x.FailedDependencyMask
 	}
 	return nil
 }
@@ -2476,10 +2485,11 @@ type ListedVersion struct {
 	Checkpoint *Checkpoint            `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	Exit       *StoredExit            `protobuf:"bytes,2,opt,name=exit,proto3" json:"exit,omitempty"`
 	// Only cell and incarnation.
-	Holders        []*Replica `protobuf:"bytes,3,rep,name=holders,proto3" json:"holders,omitempty"`
-	LastProducerId uint64     `protobuf:"varint,4,opt,name=last_producer_id,json=lastProducerId,proto3" json:"last_producer_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Holders              []*Replica `protobuf:"bytes,3,rep,name=holders,proto3" json:"holders,omitempty"`
+	LastProducerId       uint64     `protobuf:"varint,4,opt,name=last_producer_id,json=lastProducerId,proto3" json:"last_producer_id,omitempty"`
+	FailedDependencyMask []byte     `protobuf:"bytes,5,opt,name=failed_dependency_mask,json=failedDependencyMask,proto3" json:"failed_dependency_mask,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ListedVersion) Reset() {
@@ -2538,6 +2548,13 @@ func (x *ListedVersion) GetLastProducerId() uint64 {
 		return x.LastProducerId
 	}
 	return 0
+}
+
+func (x *ListedVersion) GetFailedDependencyMask() []byte {
+	if x != nil {
+		return x.FailedDependencyMask
+	}
+	return nil
 }
 
 // DrawReport replaces Task.needed_power.
@@ -2769,7 +2786,7 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	" \x01(\v2\x17.umbra.ledger.AmendmentR\x0efinalAmendment\x124\n" +
 	"\trejection\x18\v \x01(\v2\x16.umbra.ledger.DecisionR\trejection\"A\n" +
 	"\vTaskNotices\x122\n" +
-	"\anotices\x18\x01 \x03(\v2\x18.umbra.ledger.TaskNoticeR\anotices\"\xc9\x02\n" +
+	"\anotices\x18\x01 \x03(\v2\x18.umbra.ledger.TaskNoticeR\anotices\"\xff\x02\n" +
 	"\rStoredVersion\x12\x1b\n" +
 	"\tobject_id\x18\x01 \x01(\x04R\bobjectId\x128\n" +
 	"\n" +
@@ -2781,7 +2798,8 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x04exit\x18\x05 \x01(\v2\x18.umbra.ledger.StoredExitR\x04exit\x12(\n" +
 	"\x10last_producer_id\x18\x06 \x01(\x04R\x0elastProducerId\x12&\n" +
 	"\x0flast_blocker_id\x18\a \x01(\x04R\rlastBlockerId\x12*\n" +
-	"\x11first_blocker_ids\x18\f \x03(\x04R\x0ffirstBlockerIds\"\xac\x01\n" +
+	"\x11first_blocker_ids\x18\f \x03(\x04R\x0ffirstBlockerIds\x124\n" +
+	"\x16failed_dependency_mask\x18\r \x01(\fR\x14failedDependencyMask\"\xac\x01\n" +
 	"\n" +
 	"StoredExit\x12\x1b\n" +
 	"\texit_code\x18\x01 \x01(\x05R\bexitCode\x12\x18\n" +
@@ -2791,14 +2809,15 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x0eattempt_number\x18\x05 \x01(\rR\rattemptNumber\"\x87\x01\n" +
 	"\x0eListedVersions\x127\n" +
 	"\bversions\x18\x01 \x03(\v2\x1b.umbra.ledger.ListedVersionR\bversions\x12<\n" +
-	"\funsaved_logs\x18\x03 \x03(\v2\x19.umbra.ledger.UnsavedLogsR\vunsavedLogs\"\xd2\x01\n" +
+	"\funsaved_logs\x18\x03 \x03(\v2\x19.umbra.ledger.UnsavedLogsR\vunsavedLogs\"\x88\x02\n" +
 	"\rListedVersion\x128\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x18.umbra.ledger.CheckpointR\n" +
 	"checkpoint\x12,\n" +
 	"\x04exit\x18\x02 \x01(\v2\x18.umbra.ledger.StoredExitR\x04exit\x12/\n" +
 	"\aholders\x18\x03 \x03(\v2\x15.umbra.ledger.ReplicaR\aholders\x12(\n" +
-	"\x10last_producer_id\x18\x04 \x01(\x04R\x0elastProducerId\"c\n" +
+	"\x10last_producer_id\x18\x04 \x01(\x04R\x0elastProducerId\x124\n" +
+	"\x16failed_dependency_mask\x18\x05 \x01(\fR\x14failedDependencyMask\"c\n" +
 	"\n" +
 	"DrawReport\x122\n" +
 	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\x12!\n" +

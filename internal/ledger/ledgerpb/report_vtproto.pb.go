@@ -2209,6 +2209,13 @@ func (m *StoredVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.FailedDependencyMask) > 0 {
+		i -= len(m.FailedDependencyMask)
+		copy(dAtA[i:], m.FailedDependencyMask)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FailedDependencyMask)))
+		i--
+		dAtA[i] = 0x6a
+	}
 	if len(m.FirstBlockerIds) > 0 {
 		var pksize2 int
 		for _, num := range m.FirstBlockerIds {
@@ -3317,6 +3324,10 @@ func (m *StoredVersion) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	l = len(m.FailedDependencyMask)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8370,6 +8381,40 @@ func (m *StoredVersion) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field FirstBlockerIds", wireType)
 			}
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedDependencyMask", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FailedDependencyMask = append(m.FailedDependencyMask[:0], dAtA[iNdEx:postIndex]...)
+			if m.FailedDependencyMask == nil {
+				m.FailedDependencyMask = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -262,7 +262,7 @@ func (g *Graph) listFailedDependencies(task *ledgerpb.Task) []string {
 		if g.state.HasTask(id) {
 			continue
 		}
-		if marker := g.state.Setting(makeMarkerKey(id)); marker != nil {
+		if marker := g.state.Setting(makeMarkerKey(id)); marker != nil && !ledger.IsFailedDependency(task.Spec, string(marker.Value)) {
 			if failedIDs = append(failedIDs, string(marker.Value)); findExcessFailure(task, failedIDs) != "" {
 				break
 			}

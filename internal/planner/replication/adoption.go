@@ -106,6 +106,8 @@ func (m *Manager) adoptVersions(now int64, old *ledgerpb.Task, versions []*ledge
 	task := lifecycle.CopyTask(old)
 	transaction := m.committer.NewTransaction(now, task)
 	object := m.IncludeObject(transaction, task)
+	last := candidates[len(candidates)-1]
+	hasSameDependencies := ledger.AdoptFailedDependencies(task, last.FailedDependencyMask)
 	hasEnded := chosen != nil && chosen == final
 	if hasEnded || ledger.CompareVersions(chosen.GetCheckpoint().GetContent(), old.Checkpoint.GetContent()) > 0 {
 		m.adoptCheckpoint(now, task, object, chosen)
@@ -121,7 +123,7 @@ func (m *Manager) adoptVersions(now int64, old *ledgerpb.Task, versions []*ledge
 			m.adoptPoint(now, task, object, version)
 		}
 	}
-	if producerID := candidates[len(candidates)-1].LastProducerId; producerID != 0 && producerID != ledger.FindLastProducerID(task.Spec) {
+	if !hasSameDependencies || last.LastProducerId != 0 && last.LastProducerId != ledger.FindLastProducerID(task.Spec) {
 		ledger.UnbindInputs(task)
 	} else if ledger.GetResumePoint(task) == ledger.GetResumePoint(old) {
 		return nil

@@ -170,7 +170,9 @@ func addHolder(listed *ledgerpb.ListedVersions, task *ledgerpb.Task, version *le
 		if !isKnown && ledger.CompareVersions(content, ledger.GetLastVersion(task)) <= 0 {
 			return false
 		}
-		listed.Versions = slices.Insert(listed.Versions, index, &ledgerpb.ListedVersion{Checkpoint: version.Checkpoint, Exit: version.Exit, LastProducerId: version.LastProducerId})
+		listed.Versions = slices.Insert(listed.Versions, index, &ledgerpb.ListedVersion{
+			Checkpoint: version.Checkpoint, Exit: version.Exit, LastProducerId: version.LastProducerId, FailedDependencyMask: version.FailedDependencyMask,
+		})
 	}
 	entry := listed.Versions[index]
 	// A cell releases a state tree only when its task has finished, of which the other cells may not have learned.
