@@ -18,5 +18,11 @@ a slow link. That costs the bytes already sent, and a handoff that is acknowledg
 
 A neighbor does not fetch the acknowledged checkpoint before such a handoff, because its holders are beyond the same link.
 
+**A link that has failed unnoticed** still cost the grace time of 5 s, since the planner cannot tell it from a slow disk. Neither can a transfer, whose receiver may wait seconds for its schedule.
+A failing cell therefore first opens a bare TCP connection to each member of a chain, which that host's kernel answers, and reports the move as failed after 0.5 s.
+Behind the packet proxy, 20 jobs of 2 MB left in 4.26, 4.14 and 4.10 s, against 9.48, 9.45 and 9.35 s in alternating runs. The target is 4.2 s. With a working crosslink of 40 ms, no probe failed, and all jobs went to other platforms.
+At a round trip of 1.2 s, they went to the neighbors. Only the copies of the first second are probed, or such a link could never evacuate a cell without neighbors.
+A shorter grace time was rejected without a run, since every slow disk would then lose its acknowledged handoffs. So were periodic probes, which every cell would pay for. Behind a backplane proxy, as in the simulator, the grace time remains.
+
 **Timeouts.** The stall timeout was restarted by each read above TLS, which returns only whole records of 16 KiB. Twenty transfers on 256 kb/s need 10 s for one.
 It is now restarted by bytes on the socket, and extended by six times the handshake's duration. An upload's frame had 10 s in all; it now has as long as the receiver sends heartbeats.

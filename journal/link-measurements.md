@@ -72,7 +72,7 @@ The cell is then killed. All 20 jobs continued in every run. These runs have no 
 | --- | --- | --- |
 | A planned gap of the ground link, and no crosslinks (5de58b95) | 1.6, 1.7, 1.4 | Met. That is below the wire time, presumably since the partners hold earlier versions. |
 | A planned gap of the crosslink | 3.5, 3.5, 3.6 | Met |
-| The crosslink has failed unnoticed, 10 s earlier (5de58b95) | 9.6, 9.5, 9.5 | Missed |
+| The crosslink has failed unnoticed, 10 s earlier (5de58b95) | 9.6, 9.5, 9.5 | Missed. A [probe](crosslink-failures.md) has since made it 4.1 to 4.3. |
 
 In the last case the moves first go to other platforms, and turn to the backplane after `crosslinkGraceTime`, which is 5 s. Always choosing a neighbor [would cost every small job its acknowledged handoff](crosslink-failures.md).
 Without a plan or an estimate for the ground link, no job leaves during a gap, since no grant has been committed.

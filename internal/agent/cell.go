@@ -36,6 +36,7 @@ type cell struct {
 	receiveLimiter *checkpoint.Limiter
 	meter          receiveMeter
 	flowControl    flowControl
+	chainProber    chainProber
 	// measurements maps a checkpoint.MeasurementRequest to its *measurement.
 	measurements sync.Map
 	// session is set before the first update arrives, and so before any report. A stored schedule runs without it.
@@ -79,7 +80,7 @@ type cell struct {
 func newCell(a *agent, name, platform string, exits []*ledgerpb.ExitReport) (*cell, error) {
 	c := &cell{
 		agent: a, name: name, platform: platform, directory: filepath.Join(a.DataDirectory, "cells", name),
-		sendLimiter: checkpoint.NewLimiter(0), receiveLimiter: checkpoint.NewLimiter(0), timerIndex: -1,
+		sendLimiter: checkpoint.NewLimiter(0), receiveLimiter: checkpoint.NewLimiter(0), timerIndex: -1, chainProber: chainProber{dial: a.Dial},
 		cancels: map[*core.Operation]context.CancelFunc{}, workspaces: map[uint64]*workspace{}, inputSources: map[uint64]*agentpb.InputSources{},
 	}
 	c.flowControl.possibleBytes.Store(unlimitedBytes) // The previous process may have left any limit.

@@ -152,7 +152,7 @@ func (c *cell) captureAndSendParts(ctx context.Context, operation *core.Operatio
 }
 
 func (c *cell) replicateVersion(ctx context.Context, operation *core.Operation) (core.Result, error) {
-	chain := toPeers(operation.Cells)
+	chain := toPeers(c.listReachableChain(operation))
 	if operation.Purpose == core.PurposeHandoff {
 		c.reachPoint(ctx, fault.PointPaused, operation.Task)
 	}
@@ -175,7 +175,7 @@ func (c *cell) replicateVersion(ctx context.Context, operation *core.Operation) 
 		}
 		result.Receipts = append(result.Receipts, &ledgerpb.Receipt{Cell: receipt.Peer, Grant: receipt.Grant})
 	}
-	if operation.Purpose == core.PurposeHandoff && len(result.Receipts) == len(chain) {
+	if operation.Purpose == core.PurposeHandoff && len(result.Receipts) == len(operation.Cells) {
 		c.reachPoint(ctx, fault.PointVerified, operation.Task)
 	}
 	return result, err
