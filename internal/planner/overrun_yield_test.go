@@ -135,3 +135,14 @@ func TestRestartedOverrunKeepsAGracePeriodThatFits(t *testing.T) {
 
 	s.expectSave("job")
 }
+
+func TestStopReserveIsNotTakenForAGainInSpeed(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.submit("hot", 100, hour, hour+10*second, asCritical, withHeat(1400))
+	s.submit("throttled", 1000, minute, hour, mayOverrun, withoutSuspension, withGracePeriod(30*second), withHeat(1000), withMinPower(100))
+
+	s.submit("short", 1, second, hour, withHeat(0))
+	s.advance(20 * second)
+
+	expectEqual(t, "revision", s.tasks["throttled"].Revision, 1)
+}
