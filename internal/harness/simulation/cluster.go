@@ -35,6 +35,8 @@ type cluster struct {
 	wrongTimeUntil time.Duration
 	// lastClockStep is the last offset that all clocks had together.
 	lastClockStep time.Duration
+	// coroutineStops has the stop function of each call of runOnServer.
+	coroutineStops []func()
 }
 
 func newCluster(w *world.World, counters Counters, voterCount int) *cluster {

@@ -58,6 +58,16 @@ func (w *fleetWorkload) drawView() *directory.View {
 	return w.getLatestView()
 }
 
+// runEnd is the panic that unwinds a call which still waits at the end of its run.
+type runEnd struct{}
+
+// stopCoroutines ends the calls that still wait. The goroutine of each would keep the whole run in memory.
+func (c *cluster) stopCoroutines() {
+	for _, stop := range c.coroutineStops {
+		stop()
+	}
+}
+
 // runOnServer runs call as a coroutine, with the router of a server whose directory is view.
 func (w *fleetWorkload) runOnServer(view *directory.View, call func(context.Context, *submission.Router)) {
 	transport := &coroutineTransport{fleet: w}
@@ -72,10 +82,21 @@ func (w *fleetWorkload) runOnServer(view *directory.View, call func(context.Cont
 	for shard := range view.ShardCount {
 		router.RecordProbe(shard, &shardpb.QueryResult{PressurePermille: world.DrawOne[int64](w.World, -1000, -200, 0, 500), MaxCellPower: world.DrawOne[int64](w.World, 0, 500_000, 2_000_000, 2_000_000)})
 	}
-	transport.resume, _ = iter.Pull(func(suspend func(struct{}) bool) {
-		transport.suspend = suspend
+	var stop func()
+	transport.resume, stop = iter.Pull(func(yield func(struct{}) bool) {
+		defer func() {
+			if cause := recover(); cause != nil && cause != any(runEnd{}) {
+				panic(cause)
+			}
+		}()
+		transport.suspend = func() {
+			if !yield(struct{}{}) {
+				panic(runEnd{})
+			}
+		}
 		call(context.Background(), router)
 	})
+	w.coroutineStops = append(w.coroutineStops, stop)
 	transport.resume()
 }
 
@@ -150,7 +171,7 @@ func (w *fleetWorkload) moveSlots() {
 // coroutineTransport suspends its coroutine until the simulated shard has answered. It implements shardclient.Transport.
 type coroutineTransport struct {
 	fleet   *fleetWorkload
-	suspend func(struct{}) bool
+	suspend func()
 	resume  func() (struct{}, bool)
 }
 
@@ -175,7 +196,7 @@ func (t *coroutineTransport) ExecuteBatch(_ context.Context, shard uint32, comma
 			w.execute(clientHost, w.shards[shard], command, onResult)
 		}
 	}
-	t.suspend(struct{}{})
+	t.suspend()
 	return results, nil
 }
 
@@ -218,6 +239,6 @@ func (t *coroutineTransport) Query(_ context.Context, shard uint32, query *shard
 		}
 		t.resume()
 	})
-	t.suspend(struct{}{})
+	t.suspend()
 	return result, nil
 }

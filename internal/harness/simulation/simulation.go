@@ -77,6 +77,7 @@ func Run(kind Workload, seed uint64, trace io.Writer) (result Result) {
 	}()
 
 	cluster := newCluster(w, result.Counters, world.DrawOne(w, 3, 5))
+	defer cluster.stopCoroutines()
 	var faultDuration, recoveryTimeout time.Duration
 	switch kind {
 	case WorkloadLog:
