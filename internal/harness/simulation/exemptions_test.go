@@ -13,6 +13,7 @@ import (
 // newCheckerWithTasks returns a checker that has recorded tasks, and a copy of each for its next revision.
 func newCheckerWithTasks(tasks ...*ledgerpb.Task) (*ledgerChecker, []*ledgerpb.Task) {
 	checker := newLedgerChecker(&group{cluster: newCluster(world.New(1, nil), Counters{}, 3)}, map[string]uint32{})
+	checker.findDisk = func(string) *cellDisk { return &cellDisk{} }
 	var revisions []*ledgerpb.Task
 	for _, task := range tasks {
 		checker.recordTask(task)
@@ -126,12 +127,13 @@ func TestCheckerLetsOnlyALostProducerDiscardAnEndedStage(t *testing.T) {
 
 func TestCheckerLetsOnlyARestartOfItsOwnAgentDiscardAnEndedStage(t *testing.T) {
 	for name, test := range map[string]struct {
-		cellSuffix                 string
-		isStage, expectedViolation bool
+		cellSuffix                          string
+		isStage, isSaved, expectedViolation bool
 	}{
-		"stage on the restarted cell":      {"", true, false},
-		"stage on another cell":            {"-other", true, true},
-		"other task on the restarted cell": {"", false, true},
+		"stage on the restarted cell":       {"", true, false, false},
+		"stage whose result is on the disk": {"", true, true, true},
+		"stage on another cell":             {"-other", true, false, true},
+		"other task on the restarted cell":  {"", false, false, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			old := newRunningTask(2, "stage")
@@ -142,7 +144,11 @@ func TestCheckerLetsOnlyARestartOfItsOwnAgentDiscardAnEndedStage(t *testing.T) {
 			}
 			checker, tasks := newCheckerWithTasks(newRunningTask(1, "producer"), old)
 			tasks[1].Status, tasks[1].Epoch = ledgerpb.Status_STATUS_PENDING, 2
-			restarted := &ledgerpb.Cell{Name: old.Cell + test.cellSuffix, Agent: &ledgerpb.Agent{BootId: 2}}
+			restarted := &ledgerpb.Cell{Name: old.Cell + test.cellSuffix, Agent: &ledgerpb.Agent{BootId: 2, Address: old.Cell}}
+			if test.isSaved {
+				exits := map[uint64]*ledgerpb.ExitReport{old.Id: {Instance: &ledgerpb.Instance{TaskId: old.Id, Epoch: old.Epoch}}}
+				checker.findDisk = func(string) *cellDisk { return &cellDisk{exits: exits} }
+			}
 			checker.recordTransaction(&ledgerpb.Transaction{Tasks: tasks, Cells: []*ledgerpb.Cell{restarted}})
 
 			checker.checkResult(old, tasks[1])

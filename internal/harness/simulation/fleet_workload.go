@@ -56,6 +56,7 @@ func newEmptyFleet(c *cluster, shardCount int) *fleetWorkload {
 	owners := map[string]uint32{}
 	for _, group := range c.groups {
 		shard := newLedgerChecker(group, owners)
+		shard.findDisk = func(cellName string) *cellDisk { return w.findCell(cellName).disk }
 		group.onEntry = shard.applyEntry
 		w.shards, w.leaderHints = append(w.shards, shard), append(w.leaderHints, nil)
 	}

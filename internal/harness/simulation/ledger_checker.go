@@ -23,6 +23,7 @@ type ledgerChecker struct {
 	sequence uint64
 	// restartedCell is the cell, if any, whose agent the last transaction has replaced.
 	restartedCell string
+	findDisk      func(cellName string) *cellDisk
 	time          int64
 	transactions  []*ledgerpb.Transaction
 	// owners is shared by all shards, and holds the one that decides each request ID.

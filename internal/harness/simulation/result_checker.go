@@ -28,9 +28,19 @@ func (l *ledgerChecker) checkResult(old, task *ledgerpb.Task) {
 	isRestart := reason == umbrav1.ReasonCode_REASON_CODE_CELL_LOST || reason == umbrav1.ReasonCode_REASON_CODE_INSTANCE_RESTARTED
 	// The recall of a stage replaces the reason of its agent's restart.
 	isRestart = isRestart || ledger.IsBlocked(old) && old.Cell == l.restartedCell
+	// A restart explains nothing if the new agent has found the result on its disk.
+	isRestart = isRestart && (old.Cell != l.restartedCell || !l.hasSavedSuccess(old))
 	if task.Move != nil || (task.Epoch != old.Epoch || task.Status == ledgerpb.Status_STATUS_REJECTED) && !isRestart {
 		l.cluster.Failf("%v discards a job that had ended", taskSummary{task})
 	}
+}
+
+// hasSavedSuccess reports whether the disk of the agent that is registered for the task's cell has a successful exit of the task's instance.
+func (l *ledgerChecker) hasSavedSuccess(task *ledgerpb.Task) bool {
+	disk, agent := l.findDisk(task.Cell), l.cells[task.Cell].GetAgent()
+	exit := disk.exits[task.Id]
+	isSuccess := exit.GetInstance().GetEpoch() == task.Epoch && exit.Point == nil && exit.ExitCode == 0 && exit.Failure == "" && !exit.Interrupted
+	return isSuccess && agent.GetDiskId() == disk.id && agent.GetAddress() == task.Cell
 }
 
 // hasLostProducer reports whether stage was dispatched behind an instance that is fenced, or has ended without success, by the end of the last transaction.
