@@ -53,7 +53,8 @@ func (a *agent) checkDispatchedStart(event *umbrav1.JobEvent) {
 	if event.Kind != umbrav1.JobEventKind_JOB_EVENT_KIND_STARTED {
 		return
 	}
-	now := a.getTime() + a.clockOffset + tolerance
+	// The first response of a session sets the offset. If a pause has delayed it, the agent's time falls behind the time at which it began the start.
+	now := max(a.getTime()+a.clockOffset, a.fleet.getTrueTime().UnixMilli()) + tolerance
 	for _, task := range a.core.GetHeldSchedule().Tasks {
 		if task.Tenant != event.Tenant || task.RequestId != event.RequestId || task.Dispatch == nil || task.Move != nil {
 			continue
