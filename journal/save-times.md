@@ -77,7 +77,7 @@ The command is `go test ./internal/harness/simulation -run 'TestContentionWorklo
 
 At 2122168a, from seed 4,200,000, the eviction workload passed 2,500 seeds, the fleet workload 2,000 and the ground workload 1,500. The pipeline workload failed 1 of 400:
 in seed 4200002 an agent restarted while a stage that had exited on board still awaited its producer's result, and the stage was recalled. The rule against discarding an ended
-job exempts a restart by its reason code, and the recall replaces that with `WAITING_FOR_DEPENDENCIES`. Whether the agent could have kept that result was not checked.
+job exempts a restart by its reason code, and the recall replaces that with `WAITING_FOR_DEPENDENCIES`. It could not have kept that result: its disk was rolled back to an image from 0.13 s before the stage began. [A stricter rule](time-limits.md#a-restart-is-no-excuse) now checks that.
 
 Goodput in `umbra scenario evaluate --no-greedy`, on the same files, generated by a41727b4 with seeds 7101 to 7103:
 

@@ -37,3 +37,10 @@ made the deadline unreachable (`extension-costs-deadline`; contention seeds 4108
 
 With that alone, a job before a window would take 1 s at a time, with two decisions each. So an extension that fits nowhere is halved until it fits the free load of its own cell.
 It preempts nothing for that, and a job with `forbid_suspension` keeps that load for its save.
+
+## A restart is no excuse
+
+The simulation let any restart of an agent discard a job that had ended. It now does so only if the disk lacks that job's saved exit. That found a bug in pipeline seed 6100386: the ledger adopted a partner's claim of a result,
+and the partner restarted before it saw that. Its registration named only the dispatched instance, so the adopted one was fenced, and a job that had succeeded was rejected. It now names both.
+
+In seed 6100678 the checker was wrong. A pause delayed the first response of a session, which set the simulated agent's clock 8 s back between its decision to start a job and the start. The true time was after the earliest start.

@@ -132,7 +132,9 @@ func (c *Cell) ListRetained() []*ledgerpb.Instance {
 	for _, j := range c.jobs.all {
 		if j.claim != nil {
 			retained = append(retained, j.claim.Dispatched)
-		} else if j.phase == phaseExited {
+		}
+		// The ledger may have adopted the claim of an exited instance, and would otherwise fence its result.
+		if j.phase == phaseExited {
 			retained = append(retained, j.getInstance())
 		}
 	}

@@ -204,3 +204,20 @@ func TestPartnerThatLosesAClaimedResultDoesNotRunTheJobUnderThatEpoch(t *testing
 		t.Errorf("report = %v, expected an interruption of epoch 3", report)
 	}
 }
+
+func TestResultOfAnAdoptedClaimSurvivesARestart(t *testing.T) {
+	dispatched, claimed := &pb.Instance{TaskId: 1, Epoch: 1}, &pb.Instance{TaskId: 1, Epoch: 3}
+	exit := &pb.ExitReport{Instance: claimed, Claim: &pb.Claim{Dispatched: dispatched, Epoch: claimed.Epoch, HasResult: true}}
+	h := newDisconnectedHarness(t, core.Config{Exits: []*pb.ExitReport{exit}})
+	if retained := h.cell.ListRetained(); len(retained) != 2 || retained[0].Epoch != dispatched.Epoch || retained[1].Epoch != claimed.Epoch {
+		t.Fatalf("retained instances = %v, expected %v and %v, since the ledger may show either", retained, dispatched, claimed)
+	}
+
+	adopted := newTask(1, watt, second)
+	adopted.Epoch = claimed.Epoch
+	h.connect(adopted)
+
+	if report := takeReport(h, (*pb.Report).GetExit); report.Instance.Epoch != claimed.Epoch || report.Interrupted {
+		t.Errorf("exit = %v, expected the success of epoch %d", report, claimed.Epoch)
+	}
+}
