@@ -117,7 +117,7 @@ func (s *search) probeCell(cell *cellEntry) bool {
 	}
 	if cost < s.bestCost {
 		s.best, s.bestCost = cell, cost
-		if getEndReserve(s.task) > 0 {
+		if getStopReserve(spec) > 0 {
 			p.addStopReserve(s.now, s.task, cell, p.getBudget(s.now, s.task, cell), &demand, profile)
 		}
 		p.scratch.best, p.scratch.profile = p.scratch.profile, p.scratch.best
@@ -164,7 +164,7 @@ func (p *Planner) getBudget(now int64, task *ledgerpb.Task, cell *cellEntry) *ti
 // fitProfile is fitDemand, and adds the task's stop reserve.
 func (p *Planner) fitProfile(now int64, task *ledgerpb.Task, cell *cellEntry, demand *timeline.Demand) ([]timeline.Grant, bool) {
 	profile, found := p.fitDemand(now, task, cell, demand)
-	if found && getEndReserve(task) > 0 {
+	if found && getStopReserve(task.Spec) > 0 {
 		p.addStopReserve(now, task, cell, p.getBudget(now, task, cell), demand, profile)
 	}
 	return profile, found

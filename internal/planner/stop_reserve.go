@@ -18,14 +18,9 @@ func getStopReserve(spec *ledgerpb.Spec) int64 {
 	return ledger.OverrunGrace + spec.StopGracePeriod
 }
 
-// getEndReserve is the stop reserve, or the rest of its declaration for a task that is planned for less.
-func getEndReserve(task *ledgerpb.Task) int64 {
-	return max(getStopReserve(task.Spec), -task.ExtraWork/task.Spec.Power)
-}
-
 // computeExpectedEnd returns when the task frees its reservation if its job exits after its duration: at the start of its stop reserve.
 func computeExpectedEnd(task *ledgerpb.Task) int64 {
-	end, reserve := lifecycle.GetReservationEnd(task), getEndReserve(task)
+	end, reserve := lifecycle.GetReservationEnd(task), getStopReserve(task.Spec)
 	if reserve == 0 || len(task.Reservation) == 0 || ledger.IsOverrunning(task) {
 		return end
 	}
@@ -41,7 +36,7 @@ func computeExpectedEnd(task *ledgerpb.Task) int64 {
 // addStopReserve lengthens profile, a fit of demand, by as much of the task's stop reserve as is free in budget before the deadline.
 func (p *Planner) addStopReserve(now int64, task *ledgerpb.Task, cell *cellEntry, budget *timeline.Timeline, demand *timeline.Demand, profile []timeline.Grant) {
 	last := &profile[len(profile)-1]
-	reserve := timeline.Grant{Start: last.End, End: min(last.End+getEndReserve(task), task.Spec.Deadline)}
+	reserve := timeline.Grant{Start: last.End, End: min(last.End+getStopReserve(task.Spec), task.Spec.Deadline)}
 	if reserve.End <= reserve.Start {
 		return
 	}
