@@ -111,6 +111,29 @@ func TestMoveThatDiscardsWorkEndsWhenThePowerReturns(t *testing.T) {
 	}
 }
 
+func TestDrainOfAPostponedJobDiscardsNoWorkOnceItResumes(t *testing.T) {
+	for name, endSuspension := range map[string]func(*testShard){
+		"as planned": func(s *testShard) { s.advance(19 * second) },
+		"early":      func(s *testShard) { s.publish("p0-c0", 2000); s.advance(second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newShardWithUnsavedJob(t, hour)
+			s.publish("p0-c0", 2000, s.newStep(10*second, 100), s.newStep(unsavedTime+40*second, 2000))
+			s.advance(11 * second)
+			s.drain("p0-c0")
+			s.advance(unsavedTime + 5*second)
+			expectEqual(t, "during the wait", s.describeMove("a"), noMove)
+			s.advance(6 * second)
+			expectEqual(t, "after the wait", s.describeMove("a"), discardingMove)
+
+			endSuspension(s)
+
+			expectEqual(t, "power after the suspension", s.sumPower("a"), 1500)
+			expectEqual(t, "after the suspension", s.describeMove("a"), savingMove)
+		})
+	}
+}
+
 func TestMoveOfAnOverrunThatDiscardsWorkEndsWhenThePowerReturns(t *testing.T) {
 	s := newTestShard(t, 3, 1)
 	s.submit("a", 1500, 4*second, hour, mayOverrun, asProgram, withGracePeriod(2*second), onCell("p0-c0"))

@@ -107,7 +107,7 @@ func (p *Planner) speedUpTasks(now int64, cell *cellEntry) bool {
 
 // speedUpTask commits a profile that covers the task, finishes it earlier or runs it until its eviction, and reports whether it has.
 func (p *Planner) speedUpTask(now int64, cell *cellEntry, old *ledgerpb.Task, isCovered bool) bool {
-	if old.Move != nil && (isCovered || !mayResumeDuringMove(now, old)) || lifecycle.ComputeRemainingWork(now, old) == 0 && !isInGap(now, old) {
+	if old.Move != nil && (isCovered && !old.Move.DiscardsWork || !mayResumeDuringMove(now, old)) || lifecycle.ComputeRemainingWork(now, old) == 0 && !isInGap(now, old) {
 		return false
 	}
 	demand := p.newCellDemand(now, old, cell)
@@ -141,14 +141,15 @@ func isInGap(now int64, task *ledgerpb.Task) bool {
 	return ledger.FindSegment(task.Reservation, now) == nil && lifecycle.GetReservationEnd(task) > now
 }
 
-// resumeMovingTasks gives the free load of an evacuating cell to the uncovered tasks that are leaving it, or need power to save before they do.
+// resumeMovingTasks gives the free load of an evacuating cell to the tasks that are leaving it, or need power to save before they do.
 func (p *Planner) resumeMovingTasks(now int64, cell *cellEntry) {
 	for _, entry := range slices.Clone(cell.slowed) {
-		if entry.isCovered || entry.isOverrunning {
+		old := p.state.Task(entry.id)
+		if old == nil || entry.isOverrunning {
 			continue
 		}
-		if old := p.state.Task(entry.id); old != nil && (old.Move != nil || ledger.SavesOnStopSignal(old) && old.Phase == ledger.PhaseActive) {
-			p.speedUpTask(now, cell, old, false)
+		if old.Move != nil || old.Phase == ledger.PhaseActive && ledger.SavesOnStopSignal(old) {
+			p.speedUpTask(now, cell, old, entry.isCovered)
 		}
 	}
 }

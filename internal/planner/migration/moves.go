@@ -57,7 +57,8 @@ func (m *Manager) observeMove(old, task *ledgerpb.Task) {
 	if move := task.GetMove(); move != nil {
 		deadline := task.Spec.Deadline
 		if ledger.SavesOnStopSignal(task) {
-			deadline = timeline.Forever // Only the handoff commits the job's save. The source reports a failure if there is none.
+			// Only the handoff commits the job's save, and the source reports a failure at the deadline if there is none.
+			deadline = findDiscardEnd(task)
 		}
 		m.moves.Set(task.Id, activeMove{move, task.Cell, deadline})
 	}

@@ -5,6 +5,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
 // A job that saves only on its stop signal needs power to keep its work. If it has none, it waits on its cell like any
@@ -13,6 +14,17 @@ import (
 // lacksPowerToSave reports whether the task's job saves only on its stop signal, and its profile has no power at now.
 func lacksPowerToSave(now int64, task *ledgerpb.Task) bool {
 	return ledger.SavesOnStopSignal(task) && lifecycle.GetGracePeriod(now, task) == 0
+}
+
+// findDiscardEnd returns when the task's profile resumes a job whose move discards its work, or timeline.Forever. The job can save from then on.
+func findDiscardEnd(task *ledgerpb.Task) int64 {
+	profile := ledger.GetProfile(task)
+	for _, segment := range profile {
+		if task.Move.DiscardsWork && segment.Start > task.Move.StartedAt && ledger.FindSegment(profile, segment.Start-1) == nil {
+			return segment.Start
+		}
+	}
+	return timeline.Forever
 }
 
 // handleLackOfPower answers the report that the job of a moving task cannot respond to its stop signal.
