@@ -162,6 +162,17 @@ func TestMoveWaitsThroughACutThatIsNotPublished(t *testing.T) {
 	expectEqual(t, "move attempt", s.tasks["a"].Move.Attempt, move.Attempt)
 }
 
+func TestMoveOfAJobThatForbidsSuspensionDoesNotWaitForPower(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("a", 1500, 10*minute, hour, asProgram, withGracePeriod(2*second), onCell("p0-c0"), func(spec *pb.Spec) { spec.ForbidSuspension = true })
+	s.advance(unsavedTime)
+	s.drain("p0-c0")
+
+	s.reportLackOfPower("a")
+
+	expectEqual(t, "move", s.describeMove("a"), discardingMove)
+}
+
 func TestMoveFromACellWithoutItsSensorDoesNotWaitForPower(t *testing.T) {
 	s := newShardWithUnsavedJob(t, hour)
 	s.execute(&pb.Command{Kind: &pb.Command_Report{Report: &pb.Report{Cell: "p0-c0", Kind: &pb.Report_Sensor{Sensor: &pb.SensorReport{Lost: true}}}}})
