@@ -31,3 +31,42 @@ revocable instances from the timeline, and add each back, by precedence, until i
 
 **Not done.** Drains and maintenance still start their moves in `planner/migration`, without an eviction record. A job with a stop signal and
 `forbid_suspension` keeps its stop reserve, since a window directly behind it would otherwise leave no power for the signal. The planner did not get smaller.
+
+## The size of the planner
+
+The redesign was to leave a smaller planner, and did not. These are the lines of `internal/planner` without tests, with comments and blank lines. Each file counts whole toward its main concern,
+so the older concerns include what the new ones added to their files.
+
+| Concern | a41727b4 | 0.3.0 | Change |
+| --- | --- | --- | --- |
+| Gaps, and dispatch ahead of them | 0 | 1,440 | +1,440 |
+| Pipelines and dependencies | 561 | 1,621 | +1,060 |
+| Profiles and lending | 0 | 665 | +665 |
+| Link load, crosslinks and ground cells | 0 | 664 | +664 |
+| Devices and requirements | 0 | 287 | +287 |
+| **New concerns** | 561 | 4,677 | +4,116 |
+| Preemption, evictions, saves and overruns | 3,173 | 3,796 | +623 |
+| Quotas and tenants | 882 | 1,414 | +532 |
+| Copies and checkpoints | 2,654 | 3,119 | +465 |
+| Lifecycle, reports and commands | 2,058 | 2,453 | +395 |
+| Telemetry and cuts | 635 | 911 | +276 |
+| Liveness | 920 | 1,176 | +256 |
+| Admission, placement, queues and the loop | 4,377 | 4,561 | +184 |
+| Estimates | 1,194 | 1,309 | +115 |
+| Moves and maintenance | 1,093 | 1,095 | +2 |
+| Restores | 1,768 | 1,688 | -80 |
+| **Older concerns** | 18,754 | 21,522 | +2,768 |
+| **All** | 19,315 | 26,199 | +6,884 |
+
+New concerns explain 60% of the growth. The code that the redesign replaced grew by a fifth, where its review had expected it to shrink.
+
+A search for code to delete found little:
+
+| Search | Result |
+| --- | --- |
+| `deadcode` from the commands, and declarations that nothing names | No unreachable function in the planner. Two accessors serve only tests. |
+| Runs of three or more equal or like lines, without imports | Mostly refusals and dispatch tables. The longest shared logic has five lines. |
+| Coverage by the planner's short tests (93% of statements) | The uncovered branches of moves, repairs, liveness and the lifecycle handle faults or conflicts. None was found to be dead. |
+| Reading `migration` and most of `replication` | Both indexed the moves of each platform, a chain was designated in two places, and an abort committed in four. Merging them removed 14 lines. |
+
+So no cleanup reaches 19,315 lines. That would take the removal of features, or of the rules that earlier bugs added.

@@ -96,4 +96,4 @@ Goodput in `umbra scenario evaluate --no-greedy`, on the same files, generated b
 - Drains and maintenance still begin their moves without an eviction record. `Move.is_evacuation` and `Decision.awaits_consumers` replace the tests of a reason code.
   The last three that controlled something now test the fact itself: a trial counts any rejection of a declaration that misses its deadline, and nomination and updates ask whether admission is paused or a quota binds.
   `TestNoPlannerCodeBranchesOnAReason` allows a test of a reason only in a function that returns nothing but a cause or a message.
-- The planner has about 26,200 lines without tests, and had 19,315 at a41727b4. That includes pipelines, gaps, lending and devices.
+- The planner has about 26,200 lines without tests, and had 19,315 at a41727b4. That includes [pipelines, gaps, lending and devices](phases-evictions-and-leases.md#the-size-of-the-planner).
