@@ -38,9 +38,26 @@ made the deadline unreachable (`extension-costs-deadline`; contention seeds 4108
 With that alone, a job before a window would take 1 s at a time, with two decisions each. So an extension that fits nowhere is halved until it fits the free load of its own cell.
 It preempts nothing for that, and a job with `forbid_suspension` keeps that load for its save.
 
+On 19 slices of the [HPC2N and RICC logs](usage-profiles.md#goodput) with their requested times, mean goodput in the evaluator was 0.881 before and 0.880 after. Twelve were unchanged, and the others moved by -0.018 to +0.008.
+
+## A shortened plan reserves nothing behind it
+
+`shortened-job-waits-behind-windows` stays open. Commit 2c7f1be4 closed it: such a job also reserved the free load from its predicted end to its deadline, as a stop reserve does. On the same 19 slices:
+
+| Option | Mean goodput | The slice that lost most | Accepted tasks that finish | Reserved windows kept |
+| --- | --- | --- | --- | --- |
+| No reserve (chosen) | 0.880 | 0.804 | 0.952 | 0.985 |
+| A reserve until the deadline | 0.869 | 0.630 | 0.956 | 0.995 |
+| The same, only with similar jobs | 0.872 | 0.663 | 0.957 | 0.994 |
+
+In that slice the predictions are right, and a quarter of the power stayed idle while tasks waited, presumably because the reserves cover later falls of the limit. The issue affects only tasks that would be rejected
+without a prediction, so that price is too high. The attempt did find a bug: a speed-up counted a stop reserve as time gained, and so committed the same profile again and again.
+
 ## A restart is no excuse
 
 The simulation let any restart of an agent discard a job that had ended. It now does so only if the disk lacks that job's saved exit. That found a bug in pipeline seed 6100386: the ledger adopted a partner's claim of a result,
-and the partner restarted before it saw that. Its registration named only the dispatched instance, so the adopted one was fenced, and a job that had succeeded was rejected. It now names both.
+and the partner restarted before it saw that. Its registration named only the dispatched instance, so the adopted one was fenced, and a job that had succeeded was rejected. It now names both. That was 5 of the first 1,800 seeds from 6,100,000.
+
+The rule spares the late registration of a process that has died since, which cannot know of a later result (seed 6101766). That job runs again. Refusing such a registration would need an order of boots, which random IDs lack.
 
 In seed 6100678 the checker was wrong. A pause delayed the first response of a session, which set the simulated agent's clock 8 s back between its decision to start a job and the start. The true time was after the earliest start.
