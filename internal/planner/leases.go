@@ -231,7 +231,7 @@ func (p *Planner) renewLeases(now int64, tasks ...*ledgerpb.Task) bool {
 		for _, old := range tasks {
 			task := copyForResumption(old)
 			preemption.RequestLease(now, task)
-			task.Lease.IsInitial = task.Lease.IsInitial || old.Lease == nil
+			task.Lease.IsInitial = task.Lease.IsInitial || old.Lease == nil && preemption.HasJustResumed(now, old)
 			transaction.Tasks = append(transaction.Tasks, task)
 		}
 		return transaction

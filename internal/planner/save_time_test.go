@@ -434,3 +434,18 @@ func TestOverrunRestartsOnlyOnALeaseThatHasItsGracePeriod(t *testing.T) {
 
 	s.expectStatus("job", pb.Status_STATUS_PENDING)
 }
+
+func TestWindowWaitsForTheSaveOfAJobThatOverrunsBeforeItsReport(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("job", 100, 10*second, hour, mayOverrun, asCrashSafeProgram, withMemory(cellMemory), onPlatform("p0"))
+	s.submit("window", 100, minute, hour, withMemory(cellMemory), onPlatform("p0"), startingAt(s.now+12*second))
+	s.advanceEndless("job", 10500)
+	s.advance(550)
+	task := lifecycle.CopyTask(s.tasks["job"])
+	lifecycle.ReplaceProfile(s.now, task, lifecycle.AppendGrants(nil, task.Reservation, s.now))
+	require.NoError(t, s.planner.committer.CommitTasks(s.now, task))
+
+	s.advance(3 * second)
+
+	s.expectSave("job")
+}

@@ -166,6 +166,11 @@ func getFenceTime(task *ledgerpb.Task) int64 {
 	return GetReleaseTime(task)
 }
 
+// HasJustResumed reports whether the task's job has run for less than minInitialRun since its resume point.
+func HasJustResumed(now int64, task *ledgerpb.Task) bool {
+	return ledger.EstimateWorkDone(task, now)-ledger.GetResumePoint(task).GetWorkDone() < task.Spec.Power*minInitialRun
+}
+
 // ComputeInitialSaveTime returns what the lease of a restarted overrun must have for its next save. That is a short grace period
 // in full, within half of slack. A long one would keep the job from most leases, so it gets half of whichever it has.
 func ComputeInitialSaveTime(spec *ledgerpb.Spec, slack int64) int64 {
