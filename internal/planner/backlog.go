@@ -248,6 +248,9 @@ func (p *Planner) scheduleRetry(now int64, w *waiter, task *ledgerpb.Task) {
 	if overdueTime := getOverdueTime(task); w.isInPlan() && overdueTime > now {
 		retry = min(retry, overdueTime)
 	}
+	if dueTime := getDueTime(task); dueTime > now && p.costRate.isIdle() {
+		retry = min(retry, dueTime)
+	}
 	if reservationTime > now {
 		retry = min(retry, reservationTime)
 	}

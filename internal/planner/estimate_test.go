@@ -194,12 +194,12 @@ func TestSmallTaskThatUsesGapsIsToldSoAtAnyTimeScale(t *testing.T) {
 		s.submitMany("later", minShortBacklog, 30, unit, 3000*unit, func(spec *pb.Spec) { spec.EarliestStart = s.now + 2000*unit })
 		// One job exits in each unit of time, and a small task takes its load before enough is free for a larger one.
 		for index := range int64(56) {
-			s.submit(fmt.Sprint("job", index), 32, (1+index)*unit, hour+60*unit)
+			s.submit(fmt.Sprint("job", index), 32, (1+index)*unit, hour+60*unit, withoutSuspension)
 		}
 		s.submitMany("larger", 10, 400, 56*unit, 600*unit)
 		for index := range 30 {
 			s.advance(unit / 2)
-			decision := s.submit(fmt.Sprint("small", index), 32, 56*unit, 1000*unit).Decision
+			decision := s.submit(fmt.Sprint("small", index), 32, 56*unit, 1000*unit, withoutSuspension).Decision
 			if wait := decision.WindowStart - s.now; index >= 10 && (decision.WindowUnlikely || wait > 2*unit) {
 				t.Fatalf("stated wait of task %d = %d, expected at most two units of %d", index, wait, unit)
 			}

@@ -130,9 +130,12 @@ func (p *Planner) nominatePlacement(now int64, task *ledgerpb.Task, owner *tenan
 		return nominee
 	}
 
-	// 2. Ask the plan. In a long backlog, a task goes on only if it is selected and urgent, or has precedence.
+	// 2. Ask the plan. In a long backlog, a task goes on only if it is due, is selected and urgent, or has precedence.
 	start := p.estimateStart(now, lifecycle.ComputeExpiry(task), task, owner)
 	rank := p.classifyTask(task, owner)
+	if plan := p.planDueStart(now, task, owner, rank, start); plan != nil {
+		return p.nominateIncoming(now, plan, task)
+	}
 	hasPrecedence := rank == ledger.RankCritical || p.isBelowFairShare(owner)
 	// A task that holds a window has no retry at which it would become urgent.
 	isUrgent := now >= p.computeReservationTime(task, getTier(rank)) || ledger.HasAdvanceReservation(task)

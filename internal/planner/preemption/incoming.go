@@ -18,6 +18,9 @@ const (
 	LevelNone Level = iota
 	// LevelShare is LevelDelay for the tasks of a lower rank.
 	LevelShare
+	// LevelDueStart is LevelDelay for the tasks of at most the same rank, and only for a start at once.
+	// It spares a cell on which a job is expected to overrun, because postponed work would take the time that its lease needs.
+	LevelDueStart
 	// LevelDelay changes the profiles of started tasks that still finish in time.
 	LevelDelay
 	// LevelRelocation also takes the profile from small tasks that can continue on another cell.
@@ -28,12 +31,15 @@ const (
 
 // AddTask adds the task, which has the class rank, to the plan from earliestStart on, if others can yield to it.
 func (c *Plan) AddTask(task *ledgerpb.Task, earliestStart int64, rank ledgerpb.Rank, level Level) bool {
-	if rank == ledger.RankLease {
+	if rank == ledger.RankLease || level == LevelDueStart && c.expectsOverrun() {
 		return false
 	}
 	fixed := &c.fixed
 	demand := c.host.NewDemand(c.now, task)
 	demand.Start = max(demand.Start, earliestStart)
+	if level == LevelDueStart {
+		demand.LatestStart = min(demand.LatestStart, demand.Start)
+	}
 	if demand.Footprint.Get(timeline.Slots) > 0 {
 		c.addOccupants(demand.Footprint)
 	}
@@ -88,6 +94,16 @@ func (c *Plan) KeepPowerOf(victims []Victim, end int64) {
 	for _, victim := range victims {
 		c.keptGrants = append(c.keptGrants, TruncateProfile(lifecycle.AppendGrants(nil, ledger.GetProfile(victim.Task), c.now), end)...)
 	}
+}
+
+// expectsOverrun reports whether a job on the cell overruns, or is predicted to.
+func (c *Plan) expectsOverrun() bool {
+	for task := range c.Cell.StartedTasks {
+		if ledger.IsOverrunning(task) || ledger.GetExpectedDuration(task) > task.Spec.Duration {
+			return true
+		}
+	}
+	return false
 }
 
 // fitIncoming sets the incoming profile to a fit of demand in fixed, and evicts the candidates whose footprint it needs.
@@ -176,7 +192,7 @@ func (candidate *candidateTask) setPermissions(now int64, task *ledgerpb.Task, r
 		candidate.canReschedule = candidate.canLoseProfile
 	case candidate.rank == ledger.RankLease:
 		candidate.canLoseProfile, candidate.canReschedule = true, true
-	case level == LevelNone, level == LevelShare && candidate.rank >= rank:
+	case level == LevelNone, level == LevelShare && candidate.rank >= rank, level == LevelDueStart && candidate.rank > rank:
 	case candidate.isRunning:
 		isOutranked := candidate.rank < rank && (rank == ledger.RankCritical || ledger.IsBeyondShare(candidate.rank))
 		hasRunLess := task.StartedAt != 0 && ledger.EstimateWorkDone(candidate.task, now)/candidate.task.Spec.Power < ledger.EstimateWorkDone(task, now)/task.Spec.Power
