@@ -236,10 +236,18 @@ func (c *Cell) grantPower(j *job, granted load) {
 // computeSheddingGrants sorts jobs by precedence, and returns their grants within limit. Within
 // a shedding class, every job gets its minimum before any gets more.
 func computeSheddingGrants(jobs []*job, limit load) []load {
-	slices.SortStableFunc(jobs, func(a, b *job) int { return b.getSheddingKey().Compare(a.getSheddingKey()) })
+	keys, order := make([]ledger.SheddingKey, len(jobs)), make([]int, len(jobs))
+	for index, j := range jobs {
+		keys[index], order[index] = j.getSheddingKey(), index
+	}
+	slices.SortFunc(order, func(a, b int) int { return cmp.Or(keys[b].Compare(keys[a]), a-b) })
+	unsorted := slices.Clone(jobs)
+	for index, source := range order {
+		jobs[index] = unsorted[source]
+	}
 	grants := make([]load, len(jobs))
 	for start, end := 0, 0; start < len(jobs); start = end {
-		for end < len(jobs) && jobs[end].getSheddingKey().Class == jobs[start].getSheddingKey().Class {
+		for end < len(jobs) && keys[order[end]].Class == keys[order[start]].Class {
 			end++
 		}
 		for index := start; index < end; index++ {

@@ -67,11 +67,18 @@ func (c *cell) deliver(receive func()) {
 
 // schedule passes an input to the core at time, unless its agent has died by then.
 func (c *cell) schedule(time int64, input func()) {
+	c.scheduleAction(time, func() {
+		input()
+		c.advance()
+	})
+}
+
+// scheduleAction is schedule for an action that passes nothing to the core.
+func (c *cell) scheduleAction(time int64, action func()) {
 	bootID := c.bootID
 	c.run.events.Push(time, func() {
 		if c.isAlive && c.bootID == bootID {
-			input()
-			c.advance()
+			action()
 		}
 	})
 }

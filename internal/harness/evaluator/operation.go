@@ -66,7 +66,7 @@ func (c *cell) StartOperation(operation *core.Operation) {
 		c.schedule(c.run.now, func() { c.core.ExtendProbe(math.MaxInt64 / 4) })
 		return
 	case core.OperationReplicate:
-		c.schedule(c.run.now, func() { c.replicate(operation, nil, 0) })
+		c.scheduleAction(c.run.now, func() { c.replicate(operation, nil, 0) })
 		return
 	case core.OperationFetch:
 		c.fetch(operation)
@@ -156,7 +156,7 @@ func (c *cell) replicate(operation *core.Operation, pushes []push, pollCount int
 			token = receiver.core.BeginPush(id, c.name)
 		}
 		if token == 0 && pollCount < maxSchedulePolls {
-			c.schedule(c.run.now+schedulePollInterval, func() { c.replicate(operation, pushes, pollCount+1) })
+			c.scheduleAction(c.run.now+schedulePollInterval, func() { c.replicate(operation, pushes, pollCount+1) })
 			return
 		} else if token == 0 {
 			break

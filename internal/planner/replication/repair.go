@@ -414,18 +414,23 @@ func (m *Manager) ReplaceFailedReplica(now int64, cellName string, report *ledge
 		m.PenalizeCell(now, report.FailedCell)
 		m.recordLinkFailure(now, cellName, report.FailedCell)
 	}
-	object := proto.CloneOf(old)
-	for _, replica := range object.Replicas {
+	var failedCells []string
+	for _, replica := range old.Replicas {
 		isFailed := replica.Cell == report.FailedCell || !lifecycle.IsConnected(m.state, replica.Cell) || cannotReceive(now, m.state.Cell(replica.Cell)) ||
 			m.needsGroundDetour(now, task, replica)
 		// A partner may have the job, unless the task's own cell is the one that waits.
 		mayHaveJob := replica.Cell == ledger.GetPartner(task) && cellName != task.Cell
-		if isFailed && !isInUse(task, replica) && !mayHaveJob && !m.keepsSilentReplica(now, old, task, replica.Cell, replica.Cell == report.FailedCell) {
-			replica.Retiring, replica.Fetching = true, false
+		if isFailed && !isInUse(task, replica) && !mayHaveJob && !m.keepsSilentReplica(now, old, task, replica.Cell, replica.Cell == report.FailedCell) && (!replica.Retiring || replica.Fetching) {
+			failedCells = append(failedCells, replica.Cell)
 		}
 	}
-	if proto.Equal(object, old) {
+	if len(failedCells) == 0 {
 		return &ledgerpb.Result{}
+	}
+	object := proto.CloneOf(old)
+	for _, name := range failedCells {
+		replica := ledger.FindReplica(object, name)
+		replica.Retiring, replica.Fetching = true, false
 	}
 	if getOwnCell(task) == cellName && report.FailedCell != "" && m.isRemote(task, report.FailedCell) {
 		m.designateNeighbor(now, object, task)
