@@ -6,6 +6,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/driver"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 )
 
 const (
@@ -113,14 +114,16 @@ func (c *cell) estimateNeeds() {
 		if w == nil || hasEnded {
 			continue
 		}
-		declaredPower := w.job.Task.Spec.Power
+		// The estimator measures CPU time, and the job's devices always count with their highest draw.
+		devicePower := ledger.GetDevicePower(c.agent.Devices, w.job.Task.Spec)
+		declaredPower := w.job.Task.Spec.Power - devicePower
 		// A save may have a part of the grant. The program's need stays as it was meanwhile.
 		if usage.PrecedesGrant || grant.lentPower > 0 {
 			w.need.samples = [2]driver.Usage{}
 		} else {
 			w.need.addUsage(usage, grant.power, declaredPower, c.getCorePower())
 		}
-		isChanged = c.core.SetNeededPower(taskID, w.need.getNeed(declaredPower)) || isChanged
+		isChanged = c.core.SetNeededPower(taskID, devicePower+w.need.getNeed(declaredPower)) || isChanged
 		isAnyCapped = isAnyCapped || w.powerCap != 0
 	}
 	if c.hasCappedPrograms.Store(isAnyCapped); isChanged {

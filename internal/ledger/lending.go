@@ -11,11 +11,12 @@ import (
 // IsBorrowing reports whether the task has a lease although it is entitled to a reservation.
 func IsBorrowing(task *ledgerpb.Task) bool { return task.GetLease().GetIsBorrowed() }
 
-// MayLend reports whether a cap can take back what the job leaves unused. No cap reclaims a device's power in time.
-func MayLend(spec *ledgerpb.Spec) bool { return spec.Resources == nil }
-
-// GetMinNeededPower returns the least power that a job keeps. It bounds the power that a cell's jobs declare, as a multiple of its limit.
-func GetMinNeededPower(spec *ledgerpb.Spec) int64 { return timeline.DivideUp(spec.Power, 3) }
+// GetMinNeededPower returns the least power that a job keeps on a cell with devices, which may be nil. It bounds the power that
+// a cell's jobs declare, as a multiple of its limit. It includes the whole power of the job's devices, which no cap lowers.
+func GetMinNeededPower(spec *ledgerpb.Spec, devices *ledgerpb.Devices) int64 {
+	devicePower := min(spec.Power, GetDevicePower(devices, spec))
+	return devicePower + timeline.DivideUp(spec.Power-devicePower, 3)
+}
 
 // GetNeededLoad returns the part of granted, a load of the task's profile, that its job needs.
 func GetNeededLoad(task *ledgerpb.Task, granted timeline.Load) timeline.Load {

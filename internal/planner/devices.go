@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
@@ -67,6 +68,19 @@ func predictDeviceTable(cell *ledger.Cell, transaction *ledgerpb.Transaction, in
 		}
 	}
 	return table
+}
+
+// isHeldForDevices reports whether standard tasks wait for devices that are vacant on the cell. They cannot borrow, and have few other
+// cells, so the reservations that become free are theirs. Other tasks start on what they lend. A gap is not held, since it starts none of them.
+func (f *fleet) isHeldForDevices(cell *cellEntry) bool {
+	return !cell.gapFill.isLending && cell.gapFill.position == 0 && slices.ContainsFunc(f.constrainedPools, func(p *constrainedPool) bool {
+		return p.constraints.Resources != nil && p.queues.standardCount > 0 && p.hasWaitersFor(cell)
+	})
+}
+
+// isHeldFromReservation reports whether isHeldForDevices keeps the task from a reservation on the cell.
+func (f *fleet) isHeldFromReservation(task *ledgerpb.Task, cell *cellEntry) bool {
+	return task.Spec.Resources == nil && task.Spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL && task.Cell != cell.name && f.isHeldForDevices(cell)
 }
 
 // findDevicePowerShortfall returns the power that the devices of spec draw on the cells that it may use, if each of those needs more than spec declares.

@@ -128,3 +128,27 @@ func TestMoveIsAbortedWhenItsTargetLosesItsDevices(t *testing.T) {
 	expectEqual(t, "target", s.tasks["job"].Move.GetTarget(), "")
 	s.expectFirstInstanceRunning("job")
 }
+
+func TestFreedReservationGoesToATaskThatWaitsForAVacantDevice(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.equipCell("p0-c0", 2, nil)
+	s.submit("long", 900, hour, hour+minute, withDevices(1000))
+	s.submit("short", 900, minute, 2*minute)
+	s.reportNeed("long", 300)
+	s.submit("borrower", 600, hour, 5*hour)
+	s.expectBorrowing("borrower", true)
+	s.submitMany("waiter", 2*minShortBacklog, 1000, 10*minute, 20*hour, withoutSuspension)
+	s.submit("device", 800, 10*minute, 10*hour, withDevices(1000))
+	s.advance(minute + second)
+	s.expectStatus("device", pb.Status_STATUS_STARTED)
+	s.expectBorrowing("borrower", true)
+}
+
+func TestTaskWithADeviceReservesNoWindowInAGap(t *testing.T) {
+	s := newShardBeforeGap(t)
+	s.equipCell("p0-c0", 1, nil)
+	inGap := s.submit("in-gap", 100, 10*second, 100*second, withDevices(1000), startingAt(s.now+50*second))
+	afterGap := s.submit("after-gap", 100, 10*second, 200*second, withDevices(1000), startingAt(s.now+150*second))
+	expectEqual(t, "in-gap has a window", ledger.HasAdvanceReservation(inGap), false)
+	expectEqual(t, "after-gap has a window", ledger.HasAdvanceReservation(afterGap), true)
+}

@@ -134,6 +134,9 @@ func (f *fill) fillFromRow(row int) bool {
 	p := f.planner
 	cursors := f.appendCursors(p.scratch.cursors[:0], &f.cell.platform.queues, row, f.pinnedSizes)
 	cursors = f.appendCursors(cursors, &p.fleet.all.queues, row, f.sharedSizes)
+	if f.hasConstrained && !f.isLending && row >= 2*int(tierStandard) && p.fleet.isHeldForDevices(f.cell) {
+		cursors = cursors[:0] // Their misses would end the fill before it reaches the waiters for devices.
+	}
 	for _, constrained := range p.fleet.constrainedPools {
 		if constrained.queues.occupied[row] != 0 && constrained.hasWaitersFor(f.cell) {
 			cursors = f.appendCursors(cursors, &constrained.queues, row, constrained.queues.findFittingSizes(f.free))
@@ -253,7 +256,7 @@ func (p *Planner) startWaiter(now, start int64, old *ledgerpb.Task, cell *cellEn
 	if ledger.IsStarted(old) {
 		return start == now && p.pullTask(now, old, cell)
 	}
-	if p.isAdmissionPaused(old) || p.fleet.isHeldFromTask(now, old, cell) {
+	if p.isAdmissionPaused(old) || p.fleet.isHeldFromTask(now, old, cell) || p.fleet.isHeldFromReservation(old, cell) {
 		return false
 	}
 	if _, isBlocked := p.replicas.CheckLinks(now, old, cell.Cell); isBlocked {

@@ -136,6 +136,14 @@ func (p *Planner) canDispatch(now int64, task *ledgerpb.Task, cell *cellEntry, s
 	return !isOccupied && p.computeFootprint(task, cell).FitsIn(cell.GetVacancy())
 }
 
+// losesWindowInGap reports whether a window of the task that begins at start on the cell would be revoked, because it is in a gap and cannot be dispatched.
+func (p *Planner) losesWindowInGap(now int64, task *ledgerpb.Task, cell *cellEntry, start int64) bool {
+	if task.Spec.Resources == nil || lifecycle.IsImmediate(now, start) || ledger.IsStarted(task) {
+		return false
+	}
+	return start >= p.findHorizon(start, cell).ClosesAt
+}
+
 // addDispatch completes task, the new record of an instance that begins at start, if its cell has a gap ahead.
 func (p *Planner) addDispatch(now int64, task *ledgerpb.Task, cell *cellEntry, start int64) {
 	if !p.findHorizon(now, cell).HasGap() {
@@ -144,7 +152,7 @@ func (p *Planner) addDispatch(now int64, task *ledgerpb.Task, cell *cellEntry, s
 	task.Dispatch = &ledgerpb.Dispatch{Epoch: task.Epoch, Start: start, Producers: p.listProducers(task)}
 	if !lifecycle.IsImmediate(now, start) {
 		// The inputs are staged meanwhile, and free load may pull the start forward.
-		task.WorkTime, task.NeededPower = now, predictNeededPower(now, task)
+		task.WorkTime, task.NeededPower = now, p.predictNeededPower(now, task)
 	}
 }
 

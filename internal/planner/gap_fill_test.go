@@ -168,3 +168,20 @@ func TestDispatchedOverrunKeepsALeaseThatEndsBeforeItsDeadline(t *testing.T) {
 		})
 	}
 }
+
+func TestNoInstanceStartsOnACellThatIsEnteringAGap(t *testing.T) {
+	for _, submittedAt := range []int64{19_800, 20_050} {
+		s := newTestShard(t, 1, 1)
+		s.planGap(20*second, 120*second)
+		s.advance(19_800)
+		s.silentCells = map[string]bool{"p0-c0": true}
+		s.advance(submittedAt - 19_800)
+		expectEqual(t, fmt.Sprint("a task of the time ", submittedAt, " has an instance"), ledger.IsStarted(s.submit("late", 100, 10*second, hour)), false)
+	}
+}
+
+func TestInstanceStartsInAPlannedGapThatHeartbeatsContradict(t *testing.T) {
+	s := newShardBeforeGap(t)
+	s.advance(30 * second)
+	expectEqual(t, "the task has an instance", ledger.IsStarted(s.submit("task", 100, 10*second, hour)), true)
+}

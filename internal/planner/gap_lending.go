@@ -30,23 +30,24 @@ func (p *Planner) isFillingGap(now int64, cell *cellEntry) bool {
 }
 
 // predictNeededPower returns the expected mean draw of the task over the work that it has left, or 0 if it would lend nothing.
-func predictNeededPower(now int64, task *ledgerpb.Task) int64 {
+func (p *Planner) predictNeededPower(now int64, task *ledgerpb.Task) int64 {
 	spec := task.Spec
 	elapsedTime, remainingTime := ledger.EstimateWorkDone(task, now)/spec.Power, max(1, lifecycle.ComputeRemainingWork(now, task)/spec.Power)
-	expectedTime := max(ledger.GetExpectedDuration(task)-elapsedTime, elapsedTime/elapsedTimeDivisor) * expectedTimePercent / 100
-	meanPower := timeline.MulDiv(ledger.GetExpectedPower(task), min(expectedTime, remainingTime), remainingTime)
-	if power := max(meanPower, timeline.DivideUp(ledger.GetMinNeededPower(spec), minNeedDivisor)); power < spec.Power && ledger.MayLend(spec) {
+	expectedPower, duration, _ := p.usagePrior.EstimateUse(task)
+	expectedTime := max(duration-elapsedTime, elapsedTime/elapsedTimeDivisor) * expectedTimePercent / 100
+	meanPower := timeline.MulDiv(expectedPower, min(expectedTime, remainingTime), remainingTime)
+	if power := max(meanPower, timeline.DivideUp(ledger.GetMinNeededPower(spec, nil), minNeedDivisor)); power < spec.Power {
 		return power
 	}
 	return 0
 }
 
 // discountNeededPower returns the Task.NeededPower of an instance before a gap. That is its present one, unless its job is predicted to end early.
-func discountNeededPower(now int64, task *ledgerpb.Task) int64 {
-	if task.Prediction.GetDuration() == 0 || ledger.IsOverrunning(task) {
+func (p *Planner) discountNeededPower(now int64, task *ledgerpb.Task) int64 {
+	if _, _, isMeasured := p.usagePrior.EstimateUse(task); !isMeasured || ledger.IsOverrunning(task) {
 		return task.NeededPower
 	}
-	if power := predictNeededPower(now, task); power != 0 && 100*power <= maxDiscountedPercent*cmp.Or(task.NeededPower, task.Spec.Power) {
+	if power := p.predictNeededPower(now, task); power != 0 && 100*power <= maxDiscountedPercent*cmp.Or(task.NeededPower, task.Spec.Power) {
 		return power
 	}
 	return task.NeededPower
@@ -59,7 +60,7 @@ func (p *Planner) discountRunningJobs(now int64, cell *cellEntry) {
 		if old.Phase != ledger.PhaseActive || old.Cell != cell.name || old.Move != nil || ledger.HasJobExited(old) || ledger.AwaitsStart(old, now) {
 			continue
 		}
-		if power := discountNeededPower(now, old); power != old.NeededPower {
+		if power := p.discountNeededPower(now, old); power != old.NeededPower {
 			task := lifecycle.CopyTask(old)
 			task.NeededPower = power
 			tasks = append(tasks, task)

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
@@ -69,4 +70,24 @@ func TestTaskThatIsPredictedToOverrunIsNotDispatched(t *testing.T) {
 	s.advance(19 * second)
 	expectEqual(t, "underdeclared has an instance", ledger.IsStarted(s.tasks["underdeclared"]), false)
 	expectEqual(t, "unpredicted has an instance", ledger.IsStarted(s.tasks["unpredicted"]), true)
+}
+
+func TestGapIsOverbookedForANewTenantByTheFirstJobsOfOthers(t *testing.T) {
+	for name, test := range map[string]struct {
+		tenantCount int
+		isExpected  bool
+	}{"eight tenants": {8, true}, "one tenant": {1, false}} {
+		t.Run(name, func(t *testing.T) {
+			s := newTestShard(t, 1, 1)
+			for index := range 8 {
+				s.finishPrograms(fmt.Sprint("tenant", index%test.tenantCount, "/earlier", index, "-"), 1)
+			}
+			s.planGap(20*second, 220*second)
+			s.submit("owner", 1700, declaredTime, 10*declaredTime, mayOverrun)
+			s.submit("waiter", 1000, minute, hour, asBatch)
+			s.advance(19 * second)
+			expectEqual(t, "waiter may backfill", ledger.MayBackfill(s.tasks["waiter"]), test.isExpected)
+			expectEqual(t, "owner's reserved power", ledger.FindSegment(s.tasks["owner"].Reservation, s.now).Power, 1700*watt)
+		})
+	}
 }

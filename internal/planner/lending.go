@@ -28,11 +28,11 @@ func (p *Planner) recordDraw(now int64, cellName string, report *ledgerpb.DrawRe
 		return refusal
 	}
 	task := lifecycle.CopyTask(old)
-	if task.NeededPower = max(0, report.NeededPower); task.NeededPower >= task.Spec.Power || !ledger.MayLend(task.Spec) {
+	if task.NeededPower = max(0, report.NeededPower); task.NeededPower >= task.Spec.Power {
 		task.NeededPower = 0
 	}
 	if p.isFillingGap(now, p.fleet.cells.Get(cellName)) {
-		task.NeededPower = discountNeededPower(now, task)
+		task.NeededPower = p.discountNeededPower(now, task)
 	}
 	if task.NeededPower == old.NeededPower || ledger.HasJobExited(old) {
 		return commit.EmptyResult
@@ -70,7 +70,7 @@ func (p *Planner) fitNewLease(now, start int64, task *ledgerpb.Task, cell *cellE
 	ledger.AddReservations(budget, task, cell.name, -1)
 	planned := task
 	if !lifecycle.IsImmediate(now, start) {
-		planned = &ledgerpb.Task{NeededPower: predictNeededPower(now, task)}
+		planned = &ledgerpb.Task{NeededPower: p.predictNeededPower(now, task)}
 	}
 	profile, found := preemption.FitLease(budget, planned, demand, p.scratch.profile)
 	// A reservation would evict the borrower for its footprint, so that must leave room for another of its size.
@@ -159,6 +159,9 @@ func (p *Planner) listBorrowers(cell *cellEntry, isSelected func(borrower) bool)
 
 // promoteBorrowers gives a reservation to each borrower of the cell that finishes no later by it.
 func (p *Planner) promoteBorrowers(now int64, cell *cellEntry) {
+	if p.fleet.isHeldForDevices(cell) {
+		return
+	}
 	free := cell.Timeline.At(now).Free()
 	for old := range p.listBorrowers(cell, func(entry borrower) bool { return entry.power <= free.Power }) {
 		if _, isBlocked := p.checkQuota(old, p.getTenant(old.Tenant)); isBlocked {

@@ -9,6 +9,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/estimates"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/pipelines"
 	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
@@ -58,7 +59,8 @@ func (p *Planner) computeReservationTime(task *ledgerpb.Task, level tier) int64 
 	if p.fleet.isLarge(task.Spec) {
 		lead = ledger.GetInitialDuration(task) * largeLeadPercent / 100
 	}
-	return lifecycle.ComputeExpiry(task) - lifecycle.GetTargetLead(task) - lead - (p.computeStartMargin(task) - lifecycle.MinFinishMargin)
+	time := lifecycle.ComputeExpiry(task) - lifecycle.GetTargetLead(task) - lead - (p.computeStartMargin(task) - lifecycle.MinFinishMargin)
+	return min(time, pipelines.ComputeUrgentTime(task))
 }
 
 // nominateTask proposes a reservation for task, which is pending, or estimates its wait.
@@ -130,7 +132,7 @@ func (p *Planner) nominatePlacement(now int64, task *ledgerpb.Task, owner *tenan
 		return nominee
 	}
 
-	// 2. Ask the plan. In a long backlog, a task goes on only if it is due, is selected and urgent, or has precedence.
+	// 2. Ask the plan. In a long backlog, a task goes on only if it is due, is selected and urgent, has precedence, or has work to lose: its own or its pipeline's.
 	start := p.estimateStart(now, lifecycle.ComputeExpiry(task), task, owner)
 	rank := p.classifyTask(task, owner)
 	if plan := p.planDueStart(now, task, owner, rank, start); plan != nil {
@@ -139,13 +141,13 @@ func (p *Planner) nominatePlacement(now int64, task *ledgerpb.Task, owner *tenan
 	hasPrecedence := rank == ledger.RankCritical || p.isBelowFairShare(owner)
 	// A task that holds a window has no retry at which it would become urgent.
 	isUrgent := now >= p.computeReservationTime(task, getTier(rank)) || ledger.HasAdvanceReservation(task)
-	mayReserve := hasPrecedence || task.StartedAt != 0 || isUrgent && (start.isSelected() || p.isBacklogShortFor(now, rank))
+	mayReserve := hasPrecedence || task.StartedAt != 0 || p.findStageTier(task, owner) != tierUnqueued || isUrgent && (start.isSelected() || p.isBacklogShortFor(now, rank))
 	if !mayReserve && !p.isBacklogShort() {
 		return search.nominateWait(start)
 	}
 
 	// 3. Search for an advance reservation. A lower class only learns when it could have one, until it is urgent.
-	search.demand.LatestStart = latestStart
+	search.demand.LatestStart = min(latestStart, max(search.demand.Start, p.pipelines.GetLatestWindowStart(task)))
 	search.searchCells(preferredCells)
 	if search.best != nil && !mayReserve && !isUrgent && rank < ledger.RankExcess {
 		return search.nominateWait(max(start, estimate(search.getProfile()[0].Start)))

@@ -29,6 +29,9 @@ func (p *Planner) EstimateSupply(now, duration int64) int64 {
 	return work / int64(max(1, count)) * int64(len(cells))
 }
 
+// GetCapacityWatts returns the sum of the present power limits of the schedulable cells.
+func (p *Planner) GetCapacityWatts() int64 { return p.fleet.capacity.Power / 1000 }
+
 // ComputeWeightedShare returns the part of work that the tenant's weight is of the weights of all tenants with live tasks.
 func (p *Planner) ComputeWeightedShare(tenant string, work int64) int64 {
 	return timeline.MulDiv(work, p.getTenant(tenant).weight, max(1, p.tenants.totalWeight))
@@ -100,11 +103,11 @@ func (p *Planner) endPipelineWait(now int64, w *waiter, old *ledgerpb.Task) {
 	p.commitRetry(now, w, old, append(p.admitTask(now, task, w.owner), task)...)
 }
 
-// replanExpiredStage reports whether task, a new record that has expired, is a later stage that can wait on with a shorter plan. A declaration that
+// replanExpiredStage reports whether task, a new record that has expired, is a stage that can wait on with a shorter plan. A declaration that
 // fitted the whole time to the deadline need not fit what the earlier stages leave of it, and their work would be lost with the task.
 func (p *Planner) replanExpiredStage(now int64, task *ledgerpb.Task, cause lifecycle.Cause) bool {
-	isLaterStage := ledger.IsBlocked(task) && !ledger.IsAbandoned(task) || ledger.ContinuesPipeline(task)
-	if !isLaterStage || task.Epoch > 0 || task.Decision == nil || !profiles.ShortenPlan(p.state, now, task) {
+	isStage := ledger.HasDependencies(task.Spec) || ledger.ContinuesPipeline(task) || p.dependencies.HasConsumers(task.Id)
+	if !isStage || ledger.IsAbandoned(task) || task.Epoch > 0 || task.Decision == nil || !profiles.ShortenPlan(p.state, now, task) {
 		return false
 	}
 	if !ledger.IsBlocked(task) {

@@ -201,3 +201,57 @@ func TestPassingOutageRejectsNoPipelineWithADistantDeadline(t *testing.T) {
 		})
 	}
 }
+
+func TestProvisionalStageIsPlannedAgainWhenItsDeclarationNoLongerFits(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.finishPrograms("earlier", 1)
+	s.submit("root", 5, second, declaredTime+minute, dependingOn())
+	s.submit("other/owner", 1700, 2*minute, 2*minute+second, withoutSuspension)
+	s.submit("consumer", 1000, declaredTime, declaredTime+minute, dependingOn("root"), mayOverrun)
+	s.advance(2*minute + 2*second)
+	s.expectStatus("consumer", pb.Status_STATUS_STARTED)
+}
+
+func TestStageOfANewTenantIsNotRejectedForItsDeclaration(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.submit("single", 100, 2*hour, hour, mayOverrun)
+	s.expectDecision("single", rejected, "DEADLINE_UNREACHABLE")
+	s.submit("producer", 100, minute, hour, dependingOn())
+	s.submit("consumer", 100, 2*hour, hour, dependingOn("producer"), mayOverrun)
+	s.submit("unpredicted", 100, 2*hour, hour, dependingOn("producer"), mayOverrun, withoutPrediction)
+	s.advance(2 * minute)
+	s.expectStatus("consumer", pb.Status_STATUS_STARTED)
+	s.expectDecision("unpredicted", rejected, "DEADLINE_UNREACHABLE")
+}
+
+// No exit frees enough for the second stage, and small tasks take each piece.
+func TestUrgentStageReservesAWindowInALongBacklog(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.submit("first", 100, 4*minute, hour, dependingOn())
+	s.submit("second", 1500, minute, hour, dependingOn("first"))
+	for index := range 400 {
+		s.submit(fmt.Sprint("tenant", index, "/small"), 100, 3*minute+int64(index)*second, 3*hour)
+	}
+	s.advance(30 * minute)
+	s.expectStatus("second", pb.Status_STATUS_SUCCEEDED)
+}
+
+func TestPipelineIsRejectedWhileAnUrgentStageOfItsTenantWaitsForADevice(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.equipCell("p0-c0", 1, nil)
+	s.submit("other/holder", 100, 50*minute, 51*minute, withDevices(1000), withoutSuspension)
+	submitPipeline := func(name string, options ...specOption) {
+		s.submit(name+"-first", 1000, minute, hour, dependingOn())
+		s.submit(name+"-second", 100, minute, hour, append(options, dependingOn(name+"-first"))...)
+		s.advance(2 * second)
+	}
+	submitPipeline("begun", withDevices(1000))
+	s.advance(20 * minute)
+	s.submitMany("busy", 20, 1500, minute, 3*hour, asBatch)
+	submitPipeline("device", withDevices(1000))
+	submitPipeline("plain")
+	s.expectDecision("device-first", rejected, "PIPELINE_DOES_NOT_FIT")
+	s.advance(40 * minute)
+	s.expectStatus("begun-second", pb.Status_STATUS_SUCCEEDED)
+	s.expectStatus("plain-second", pb.Status_STATUS_SUCCEEDED)
+}

@@ -90,7 +90,7 @@ func (s *search) probeCell(cell *cellEntry) bool {
 	if s.firstHost == nil {
 		s.firstHost = cell
 	}
-	if p.fleet.isHeldFromTask(s.now, s.task, cell) {
+	if p.fleet.isHeldFromTask(s.now, s.task, cell) || p.fleet.isHeldFromReservation(s.task, cell) {
 		return false
 	}
 	if _, isBlocked := p.replicas.CheckLinks(s.now, s.task, cell.Cell); isBlocked {
@@ -100,7 +100,7 @@ func (s *search) probeCell(cell *cellEntry) bool {
 	p.adaptDemand(s.now, s.task, &demand, cell)
 	demand.End = min(demand.End, s.bestCost-1)
 	profile, found := p.fitDemand(s.now, s.task, cell, &demand)
-	if !found || p.yieldsToOverrun(s.now, s.task, cell, &demand, profile) {
+	if !found || p.yieldsToOverrun(s.now, s.task, cell, &demand, profile) || p.losesWindowInGap(s.now, s.task, cell, profile[0].Start) {
 		return false
 	}
 	cost := getEnd(profile)

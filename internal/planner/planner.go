@@ -27,6 +27,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/planner/migration"
 	"github.com/kobalt-orbital/umbra/internal/planner/pipelines"
 	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
+	"github.com/kobalt-orbital/umbra/internal/planner/profiles"
 	"github.com/kobalt-orbital/umbra/internal/planner/quota"
 	"github.com/kobalt-orbital/umbra/internal/planner/replication"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
@@ -59,6 +60,7 @@ type Planner struct {
 	margins       estimates.Margins
 	maintenance   maintenanceIndex
 	relocations   relocations
+	usagePrior    profiles.Prior
 	// revocableCount counts the instances for which ledger.IsRevocable holds.
 	revocableCount int
 	scratch        scratch

@@ -136,6 +136,7 @@ func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitRe
 	p.relocations.observeExit(now, old.Spec.Power)
 	lifecycle.FinishTask(now, task, status)
 	profiles.RecordJob(p.state, transaction, task)
+	p.usagePrior.RecordJob(task)
 	if report.ExitedAt > 0 {
 		task.FinishedAt = min(max(report.ExitedAt, task.StartedAt), now)
 	}

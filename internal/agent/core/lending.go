@@ -40,18 +40,18 @@ type lending struct {
 // SetNeededPower sets the cap that would not slow the running instance of a task, and reports whether that has changed.
 func (c *Cell) SetNeededPower(taskID uint64, power int64) bool {
 	j := c.findJob(taskID)
-	if j == nil || j.phase != phaseRunning || !j.setNeededPower(power) {
+	if j == nil || j.phase != phaseRunning || !c.setJobNeed(j, power) {
 		return false
 	}
 	c.wakeJob(taskID)
 	return true
 }
 
-// setNeededPower reports whether it has changed the need.
-func (j *job) setNeededPower(power int64) bool {
+// setJobNeed reports whether it has changed the need.
+func (c *Cell) setJobNeed(j *job, power int64) bool {
 	spec := j.origin.Spec
-	power = min(max(power, ledger.GetMinNeededPower(spec)), spec.Power)
-	if !ledger.MayLend(spec) || power == j.loan.neededPower {
+	power = min(max(power, ledger.GetMinNeededPower(spec, c.recordedAgent.GetDevices())), spec.Power)
+	if power == j.loan.neededPower {
 		return false
 	}
 	j.loan.neededPower, j.loan.reportAt = power, 0

@@ -61,3 +61,15 @@ func TestCapsFitACutInWhichTheOwnerJumps(t *testing.T) {
 	h.setReading(defaultReading)
 	h.expectCaps(900, 0)
 }
+
+func TestJobWithADeviceNeverLendsThePowerOfThatDevice(t *testing.T) {
+	h := newHarness(t, &pb.Cell{Name: self, Agent: &pb.Agent{Devices: &pb.Devices{Kind: "gpu", Count: 1, Power: 600 * watt}}})
+	task := newTask(1, 900*watt, hour)
+	task.Spec.StateBytes, task.Spec.Resources = 1, &pb.DeviceRequest{Kind: "gpu", Thousandths: 500}
+	h.put(task, newObject(task.Id, nil))
+	h.complete(core.OperationStart, core.Result{})
+	h.setNeededPower(0)
+	if report := takeReport(h, (*pb.Report).GetDraw); report.NeededPower != 700*watt {
+		t.Errorf("report = %v, expected a need of 700 W: the device, and a third of the rest", report)
+	}
+}

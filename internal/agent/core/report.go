@@ -158,7 +158,7 @@ func (c *Cell) scheduleWorkWake(j *job) {
 	if !endsAsDeclared(j.task.Spec) {
 		remainingWork += j.task.ExtraWork
 	}
-	for _, work := range [...]int64{remainingWork, getExitWork(j.task.Spec) - j.workDone} {
+	for _, work := range [...]int64{remainingWork, getExitWork(j.task.Spec) - j.workDone, j.getMeteredWork() - j.workDone} {
 		if power := j.getWorkRate(); power > 0 && work > 0 && work < Never/2 {
 			j.wakeBy(c.now + (work+power-1)/power)
 		}

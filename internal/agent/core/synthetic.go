@@ -49,14 +49,17 @@ func measureSyntheticUsage(spec *ledgerpb.Spec, workDone int64) *ledgerpb.Usage 
 
 // meterSyntheticJob sets the need of a running synthetic job once it has worked for syntheticMeterTime. Its draw is constant, so it needs no margin.
 func (c *Cell) meterSyntheticJob(j *job) {
+	if j.workDone >= j.getMeteredWork() {
+		c.setJobNeed(j, cmp.Or(j.task.Spec.SyntheticUsage.GetPower(), j.task.Spec.Power))
+	}
+}
+
+// getMeteredWork returns the work at which meterSyntheticJob sets the need of the job, or Never.
+func (j *job) getMeteredWork() int64 {
 	const syntheticMeterTime = 250
 	spec := j.task.Spec
 	if spec.Exec != nil || spec.SyntheticUsage.GetPower() == 0 && j.task.NeededPower == 0 || j.loan.neededPower != 0 {
-		return
+		return Never
 	}
-	if missingWork := ledger.GetResumePoint(j.origin).GetWorkDone() + spec.Power*syntheticMeterTime - j.workDone; missingWork <= 0 {
-		j.setNeededPower(cmp.Or(spec.SyntheticUsage.GetPower(), spec.Power))
-	} else if len(ledger.GetProfile(j.task)) > 0 {
-		j.wakeBy(max(c.now, ledger.GetProfile(j.task)[0].Start-c.clockOffset) + syntheticMeterTime)
-	}
+	return ledger.GetResumePoint(j.origin).GetWorkDone() + spec.Power*syntheticMeterTime
 }

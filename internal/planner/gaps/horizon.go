@@ -14,8 +14,8 @@ const (
 	leadDivisor     = 5
 	fillLeadDivisor = 20
 	minLead         = 3_000
-	// deliveryMargin before a gap, a schedule may no longer reach its cell.
-	deliveryMargin = 500
+	// DeliveryMargin before a gap, a schedule may no longer reach its cell.
+	DeliveryMargin = 500
 	// reconnectionTime after a gap, a cell may still lack its session.
 	reconnectionTime = 2_000
 	// maxContactDelay after a gap, a cell that is still silent loses its reserved windows.
@@ -37,7 +37,7 @@ func FindHorizon(state *ledger.State, platform string, now int64) Horizon {
 	length := min(end-start, maxLength)
 	return Horizon{
 		ReservesAt: start - length, OpensAt: start - max(minLead, length/leadDivisor), FillsAt: start - max(minLead, length/fillLeadDivisor),
-		ClosesAt: start - deliveryMargin, End: start + length + reconnectionTime,
+		ClosesAt: start - DeliveryMargin, End: start + length + reconnectionTime,
 	}
 }
 
@@ -56,7 +56,7 @@ func (h Horizon) IsOpen(now int64) bool { return h.OpensAt <= now && now < h.Clo
 
 // IsFilling reports whether now lies between FillsAt and the gap's start.
 func (h Horizon) IsFilling(now int64) bool {
-	return h.FillsAt <= now && now < h.ClosesAt+deliveryMargin
+	return h.FillsAt <= now && now < h.ClosesAt+DeliveryMargin
 }
 
 // Covers reports whether a job that begins at start is dispatched at now.

@@ -2,6 +2,7 @@ package liveness
 
 import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/planner/gaps"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
@@ -45,6 +46,11 @@ func (m *Monitor) isOutOfContact(now int64, cell *ledger.Cell) bool {
 	}
 	start, end, _ := m.state.GetNextGap(cell.Record.Platform, now)
 	return end >= start+m.getUnreachableTimeout(cell) && now-m.getHeartbeatAge(now, cell) < start+transitTime+m.cellLinks[cell.Name].allowance
+}
+
+// IsEnteringGap reports whether a schedule that is sent to the cell now would arrive in a planned gap that no heartbeat has contradicted.
+func (m *Monitor) IsEnteringGap(now int64, cell *ledger.Cell) bool {
+	return m.state.HasLinkPlans() && m.isOutOfContact(now+gaps.DeliveryMargin, cell)
 }
 
 // getUnplannedSilence returns the part of a cell's silence that counts toward the timeouts of its unreachable platform.

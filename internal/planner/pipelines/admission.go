@@ -8,6 +8,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
 // Tick reviews the pipelines that are due, until the committer's cost limit.
@@ -27,8 +28,12 @@ func (m *Manager) Tick(now int64) {
 // reviewPipeline admits or rejects the pipeline of the task with the given id, and schedules its next review.
 func (m *Manager) reviewPipeline(now int64, id uint64) {
 	pipeline := m.outlinePipeline(id)
+	var memberIDs []uint64
+	for index := 0; index < len(pipeline.tasks) && !pipeline.hasBegun && !pipeline.isTruncated; index++ {
+		memberIDs = append(memberIDs, pipeline.tasks[index].Id)
+	}
 	for entry := range m.listEntries(pipeline) {
-		entry.initialWork, entry.isOversized = pipeline.initialWork, pipeline.isTruncated
+		entry.initialWork, entry.isOversized, entry.latestStart, entry.memberIDs = pipeline.initialWork, pipeline.isTruncated, 0, memberIDs
 		m.setReview(entry, 0)
 		m.endWait(now, entry, pipeline.hasBegun)
 	}
@@ -58,7 +63,7 @@ func (m *Manager) reviewWaitingPipeline(now int64, pipeline *outline) {
 		m.setAdmitted(entry, false)
 	}
 	latestStart := pipeline.computeLatestStart(0)
-	isTooLate := now >= latestStart && m.hasCompetitors(pipeline) || isNew && !m.isExpectedToFit(now, pipeline, 0)
+	isTooLate := now >= latestStart && m.hasCompetitors(pipeline) || isNew && (!m.isExpectedToFit(now, pipeline, 0) || m.lacksDevices(now, pipeline))
 	if isTooLate && !slices.ContainsFunc(pipeline.tasks, hasRun) && m.rejectPipeline(now, pipeline) {
 		return
 	}
@@ -68,11 +73,25 @@ func (m *Manager) reviewWaitingPipeline(now int64, pipeline *outline) {
 		})
 	}
 	if last := m.getLastEntry(pipeline); last != nil && now < latestStart {
+		for entry := range m.listEntries(pipeline) {
+			entry.latestStart = latestStart
+		}
 		m.setReview(last, latestStart)
 		m.enqueuePipeline(now, last, pipeline, latestStart)
 	} else if last != nil {
 		m.setReview(last, now+max(maxReviewDelay, (now-pipeline.readyAt)/lateReviewDivisor))
 	}
+}
+
+// GetLatestWindowStart returns by when a reserved window of the task must begin, or timeline.Forever. A window keeps
+// its pipeline from being rejected, so it must not follow the time at which that would be.
+func (m *Manager) GetLatestWindowStart(task *ledgerpb.Task) int64 {
+	if task.Spec.Pipeline != nil {
+		if entry := m.stages[task.Id]; entry != nil && entry.latestStart != 0 {
+			return entry.latestStart
+		}
+	}
+	return timeline.Forever
 }
 
 // listEntries yields the entries of those stages of pipeline that are still live.

@@ -28,6 +28,8 @@ const maxHorizon = 30 * 24 * 3_600_000
 type Fleet interface {
 	// EstimateSupply returns the watt-milliseconds that the limits allow within duration from now.
 	EstimateSupply(now, duration int64) int64
+	// GetCapacityWatts returns the sum of the present power limits.
+	GetCapacityWatts() int64
 	// ComputeWeightedShare returns the part of work that the tenant's weight entitles it to.
 	ComputeWeightedShare(tenant string, work int64) int64
 	// EstimateStageOverhead returns how much longer than its job the task is expected to take, from its decision to that of its consumers.
@@ -65,6 +67,8 @@ type Manager struct {
 	// demandChecks has the stages that may have become abandoned, or have ceased to be. They are due at demandCheckAt.
 	demandChecks  btree.Set[uint64]
 	demandCheckAt int64
+	// deviceWaiters has the stages that continue a pipeline, and wait for their first start on a device.
+	deviceWaiters btree.Set[uint64]
 	// queues has the admitted pipelines that have not begun. Only a leader adds to it.
 	queues map[QueueKey]*queue
 }
@@ -82,6 +86,10 @@ type stage struct {
 	isOversized bool
 	// initialWork is that of the last outline of its pipeline.
 	initialWork int64
+	// latestStart is that of its pipeline while that waits for its start, and otherwise 0.
+	latestStart int64
+	// memberIDs lists the stages of its pipeline while that has not begun. The edges among the consumers of a first stage end with that stage.
+	memberIDs []uint64
 	// position is valid while isAdmitted.
 	position    fluid.Position
 	isAdmitted  bool
@@ -111,6 +119,7 @@ func (m *Manager) Observe(change *ledger.Change) {
 			continue
 		}
 		m.observeTask(record.Id, task.Old, task.New)
+		m.observeDeviceStage(record.Id, task.Old, task.New)
 		switch {
 		case task.New == nil:
 			if records := change.Transaction.GetTasks(); index < len(records) && records[index].Status == ledgerpb.Status_STATUS_REJECTED {

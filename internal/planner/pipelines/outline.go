@@ -25,6 +25,8 @@ type outline struct {
 	earliestEnd int64
 	// On an empty fleet the pipeline would run from readyAt for pathTime, and its most urgent stage would have slack.
 	readyAt, pathTime, slack int64
+	// supplyTime is how long the fleet needs for work, up to pathTime.
+	supplyTime int64
 }
 
 func getArrivalTime(task *ledgerpb.Task) int64 { return max(task.SubmittedAt, task.RequeuedAt) }
@@ -71,6 +73,9 @@ func (m *Manager) outlinePipeline(id uint64) *outline {
 		}
 		pipeline.isTruncated = len(pipeline.tasks) > maxStageCount || edgeCount > 2*maxEdgeCount
 		return !pipeline.isTruncated
+	}
+	if isProvisional(pipeline.tasks[0]) {
+		slices.Values(m.stages[id].memberIDs)(visit)
 	}
 	for index := 0; index < len(pipeline.tasks) && !pipeline.isTruncated; index++ {
 		task := pipeline.tasks[index]
@@ -129,12 +134,13 @@ func (o *outline) measure(graph Graph, fleet Fleet) {
 		o.readyAt, o.slack = min(o.readyAt, start), min(o.slack, task.Spec.Deadline-finish)
 	}
 	o.pathTime = end - o.readyAt
+	o.supplyTime = min(o.pathTime, o.work/max(1, fleet.GetCapacityWatts()))
 }
 
 // computeLatestStart returns by when the pipeline must begin, if its deadlines were later by extension. That leaves a margin for the waits of its later stages.
 func (o *outline) computeLatestStart(extension int64) int64 {
 	slack := o.slack + extension
-	wait := slack - min(timeline.MulDiv(max(0, slack), marginSlackPercent, 100), timeline.MulDiv(o.pathTime, marginPathPercent, 100))
+	wait := slack - min(timeline.MulDiv(max(0, slack), marginSlackPercent, 100), timeline.MulDiv(o.pathTime, marginPathPercent, 100)+o.supplyTime)
 	if slack <= 0 {
 		// Its run times may be declared far too high.
 		wait = (o.pathTime + slack) / overstatedWaitDivisor

@@ -22,9 +22,10 @@ const (
 
 // The latest start of a pipeline.
 const (
-	// It keeps marginSlackPercent of its slack for its later stages, but at most marginPathPercent of its critical path.
+	// It keeps marginSlackPercent of its slack for its later stages, but at most marginPathPercent of its critical path
+	// plus the time that the whole fleet needs for its work. That matters for a wide pipeline on few cells.
 	marginSlackPercent = 50
-	marginPathPercent  = 50
+	marginPathPercent  = 10
 	// A pipeline without any slack may wait for the time to its deadline over overstatedWaitDivisor.
 	overstatedWaitDivisor = 4
 	// One that is late without competitors is reviewed again after its wait over lateReviewDivisor.
@@ -48,7 +49,7 @@ const (
 // A stage of a pipeline that has begun ranks as if it had rankSlackPercent of its slack, and is urgent after urgentSlackPercent.
 const (
 	rankSlackPercent   = 25
-	urgentSlackPercent = 40
+	urgentSlackPercent = 25
 )
 
 // demandCheckDelay is the time from the rejection of a consumer until its producers are abandoned.

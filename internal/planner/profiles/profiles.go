@@ -84,10 +84,19 @@ func (b bucket) findProfile(key uint64) *ledgerpb.UsageProfile {
 	return nil
 }
 
+// computeDurationShare returns the share of its declared duration for which a finished job has run.
+func computeDurationShare(task *ledgerpb.Task) int64 {
+	return min(max(1, timeline.MulDiv(task.WorkDone, wholeShare, task.Spec.Power*task.Spec.Duration)), maxShare)
+}
+
+// computePowerShare returns the share of its granted energy that a finished job has drawn. Its WorkDone is positive.
+func computePowerShare(task *ledgerpb.Task) int64 {
+	return timeline.MulDiv(min(ledger.GetMeasuredEnergy(task), task.WorkDone), wholeShare, task.WorkDone)
+}
+
 // addJob returns the setting in which the profile with key includes task, and is the last to be evicted.
 func (b bucket) addJob(key uint64, task *ledgerpb.Task, revision uint64) *ledgerpb.Setting {
-	profile, spec := cmp.Or(b.findProfile(key), &ledgerpb.UsageProfile{Key: key}), task.Spec
-	share := min(max(1, timeline.MulDiv(task.WorkDone, wholeShare, spec.Power*spec.Duration)), maxShare)
+	profile, share := cmp.Or(b.findProfile(key), &ledgerpb.UsageProfile{Key: key}), computeDurationShare(task)
 	if task.Status != ledgerpb.Status_STATUS_SUCCEEDED {
 		share = max(share, wholeShare) // Nothing shows that its declaration was too long.
 	}
@@ -96,7 +105,7 @@ func (b bucket) addJob(key uint64, task *ledgerpb.Task, revision uint64) *ledger
 	addToAverage := func(average *int64, sample int64) {
 		*average += (sample - *average) / int64(len(profile.DurationShares))
 	}
-	addToAverage(&profile.PowerShare, timeline.MulDiv(min(ledger.GetMeasuredEnergy(task), task.WorkDone), wholeShare, task.WorkDone))
+	addToAverage(&profile.PowerShare, computePowerShare(task))
 	addToAverage(&profile.StateBytes, ledger.EstimateStateBytes(task))
 	addToAverage(&profile.OutputBytes, task.Checkpoint.GetContent().GetResultBytes())
 

@@ -10,6 +10,7 @@ import (
 
 // A tenant whose every declaration misses its deadline would never finish a job, and so never get a profile. After
 // rejectionsBeforeTrial such rejections in a row, its tasks therefore run as trials, until one of its jobs ends.
+// A task with a group does so at once, since its rejection would waste the stages of its pipeline that were accepted before it.
 const rejectionsBeforeTrial = 3
 
 // mayBeTrial reports whether only a declaration that no similar job has confirmed keeps the task from meeting its deadline.
@@ -25,7 +26,7 @@ func planTrial(state *ledger.State, now int64, task *ledgerpb.Task) {
 	if !mayBeTrial(now, task) {
 		return
 	}
-	if readBucket(state, task.Tenant, tenantBucket).RejectionCount >= rejectionsBeforeTrial {
+	if task.Spec.Pipeline != nil || readBucket(state, task.Tenant, tenantBucket).RejectionCount >= rejectionsBeforeTrial {
 		task.Prediction = cmp.Or(task.Prediction, &ledgerpb.Prediction{})
 		task.Prediction.Duration = task.Spec.Duration
 		setInitialDuration(task, timeline.MulDiv(computeAvailableTime(now, task), maxPlannedPercent, 100))
