@@ -49,8 +49,7 @@ func TestChainSharesEachBackplaneThatItCrosses(t *testing.T) {
 	twice := &flow{uses: []linkUse{{near, 1}, {near, 1}, {far, 1}}}
 	once, other := &flow{uses: []linkUse{{near, 1}}}, &flow{uses: []linkUse{{far, 1}}}
 
-	for raiseRates([]*flow{twice, once, other}) {
-	}
+	raiseRates([]*flow{twice, once, other})
 
 	expectNear(t, "rate of the flow that crosses twice", twice.rate, 30)
 	expectNear(t, "rate of the flow that crosses once", once.rate, 30)

@@ -11,10 +11,11 @@ import (
 
 // link is a rate that transfers share: a backplane, or a cell's limiter for sending or receiving.
 type link struct {
-	// capacity and free are in bytes per millisecond. demand sums the weights of the flows being filled.
-	capacity, free, demand float64
+	// capacity and free are in bytes per millisecond.
+	capacity, free float64
 	// byteCount is what the link has carried.
 	byteCount float64
+	linkFill
 }
 
 // flow is a transfer along a chain of cells, whose hops progress together.
@@ -147,8 +148,7 @@ func (n *network) updateFlows() {
 		for end < len(n.flows) && n.flows[end].priority == n.flows[start].priority {
 			end++
 		}
-		for raiseRates(n.flows[start:end]) {
-		}
+		raiseRates(n.flows[start:end])
 	}
 	firstEnd := math.Inf(1)
 	for _, f := range n.flows {
@@ -171,8 +171,7 @@ func (n *network) reserveBackgroundShares() {
 	if len(n.flows) == 0 || n.flows[0].purpose == core.PurposePeriodic {
 		return
 	}
-	for raiseRates(n.flows) {
-	}
+	raiseRates(n.flows)
 	for _, f := range n.flows {
 		f.isLimited = f.isHeldBack()
 		if f.purpose < core.PurposeFetch {
@@ -182,31 +181,6 @@ func (n *network) reserveBackgroundShares() {
 			f.rate = 0
 		}
 	}
-}
-
-// raiseRates raises the flows that no link limits yet by the same amount, until another link is full. It reports whether there were any.
-func raiseRates(flows []*flow) bool {
-	visitUses := func(visit func(f *flow, use linkUse)) {
-		for _, f := range flows {
-			if !f.isLimited {
-				for _, use := range f.uses {
-					visit(f, use)
-				}
-			}
-		}
-	}
-	step := math.Inf(1)
-	visitUses(func(_ *flow, use linkUse) { use.demand = 0 })
-	visitUses(func(_ *flow, use linkUse) { use.demand += use.weight })
-	visitUses(func(_ *flow, use linkUse) { step = min(step, max(0, use.free)/use.demand) })
-	for _, f := range flows {
-		if !f.isLimited {
-			f.rate += step
-		}
-	}
-	visitUses(func(_ *flow, use linkUse) { use.free -= step * use.weight })
-	visitUses(func(f *flow, use linkUse) { f.isLimited = f.isLimited || use.free <= use.capacity*1e-9 })
-	return !math.IsInf(step, 1)
 }
 
 // setRates gives the cell's limiters the rates of draw.
