@@ -449,3 +449,34 @@ func TestWindowWaitsForTheSaveOfAJobThatOverrunsBeforeItsReport(t *testing.T) {
 
 	s.expectSave("job")
 }
+
+func TestSuspendedJobGetsThePowerForItsStopSignalFromAJobWithSlack(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("job", 1500, 10*minute, 15*minute, asProgram, asBatch, withGracePeriod(second), withMemory(cellMemory), onPlatform("p0"))
+	s.advance(minute)
+	s.publish("p0-c0", 1400)
+	s.submit("other/long", 1000, 10*minute, 11*minute, asCritical, onPlatform("p0"))
+	s.publish("p0-c0", 2000)
+	s.advance(5 * second)
+	expectEqual(t, "power of the dropped job", s.sumPower("job"), 0)
+
+	s.submit("third/large", 100, 10*second, 2*minute, asCritical, withMemory(cellMemory), onPlatform("p0"))
+
+	s.awaitSave("job", second)
+	s.handOff("job", minute)
+	s.advance(2 * second)
+	s.expectFirstInstanceRunning("other/long")
+	s.expectFirstInstanceRunning("third/large")
+}
+
+func TestCriticalTaskDoesNotWaitForAJobWhoseQuotaItTakes(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.setQuota(&pb.Quota{Tenant: "default", RunningPower: 1000 * watt})
+	s.submit("job", 800, 10*minute, hour, asProgram, withGracePeriod(second), withMemory(cellMemory), onPlatform("p0"))
+	s.advance(minute)
+	s.submit("short", 700, 5*second, hour, asCritical, onPlatform("p1"))
+
+	s.submit("large", 300, 10*second, 2*minute, asCritical, withMemory(cellMemory), onPlatform("p0"))
+
+	s.expectFirstInstanceRunning("large")
+}

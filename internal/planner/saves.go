@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
@@ -68,7 +69,12 @@ func (p *Planner) delayPlanForSaves(now int64, plan *preemption.Plan, task *ledg
 	if plan.DroppedWork > 0 || cell.HasLeases() {
 		displaced = plan.ListRevisions()
 	}
-	victims := p.listVictims(now, task, cell.Cell, plan.Incoming, displaced)
+	victims := slices.DeleteFunc(p.listVictims(now, task, cell.Cell, plan.Incoming, displaced), func(victim preemption.Victim) bool {
+		// The window would hold the quota without which this job cannot resume.
+		job := victim.Task
+		return job.Tenant == task.Tenant && job.Lease == nil && preemption.FindSaveStart(now, job) == Never &&
+			job.Spec.Power+task.Spec.Power > p.getTenant(task.Tenant).getPowerLimit(umbrav1.Priority_PRIORITY_CRITICAL)
+	})
 	preemption.DelayForSaves(now, task, preemption.FindSaveEnd(p, now, task, victims), func(start int64) bool {
 		delayed := p.newCellPlan(now, cell)
 		delayed.MayAwaitSlot = true
@@ -153,8 +159,11 @@ func (p *Planner) MustSaveBeforeMove(now int64, task *ledgerpb.Task, target life
 }
 
 // followEviction handles a started task that no cell can cover. At Eviction.SignalAt, a move without a
-// target saves its state, so that it can continue on any cell. It reports whether that move has begun.
+// target saves its state, so that it can continue on any cell. It reports whether it has replaced the record.
 func (p *Planner) followEviction(now int64, task *ledgerpb.Task) bool {
+	if p.resumeForSave(now, task) {
+		return true
+	}
 	retry := max(cmp.Or(task.Eviction.GetSignalAt(), Never), p.migrations.GetRetryTime(task.Id))
 	if retry <= now {
 		if preemption.CanSave(now, task) && p.migrations.StartMove(now, task, lifecycle.Placement{}, task.Eviction.Reason) {
@@ -214,4 +223,24 @@ func (p *Planner) isAwaitedToSave(now int64, task *ledgerpb.Task) bool {
 	beneficiary := p.state.Task(task.Eviction.BeneficiaryId)
 	return ledger.SavesOnStopSignal(task) && beneficiary != nil && beneficiary.Spec.EarliestStart <= now &&
 		task.Eviction.ReleaseAt <= now+preemption.MinPowerWait+p.estimateSaveTime(task)
+}
+
+// resumeForSave gives old, if it is a suspended job for which isAwaitedToSave holds, the power for its grace period by postponing others. It reports whether it has.
+func (p *Planner) resumeForSave(now int64, old *ledgerpb.Task) bool {
+	if !ledger.HasScheduledEviction(old) || old.Lease != nil || old.Move != nil || lifecycle.GetReservationEnd(old) > now || !p.isAwaitedToSave(now, old) {
+		return false
+	}
+	cell := p.fleet.cells.Get(old.Cell)
+	profile := []timeline.Grant{{Start: now, End: now + old.Spec.StopGracePeriod + lifecycle.ProfilePadding, Load: getMinLoad(old.Spec)}}
+	if _, isBlocked := p.checkQuota(old, p.getTenant(old.Tenant)); isBlocked || getEnd(profile) > min(old.Eviction.ReleaseAt, old.Spec.Deadline) || p.discardsLeasedWork(now, old, cell, profile) {
+		return false
+	}
+	postponed, isFound := preemption.MakeRoom(p.state, p.NewHost(cell.Cell), now, cell.Cell, profile[0])
+	if !isFound {
+		return false
+	}
+	task := lifecycle.CopyTask(old)
+	lifecycle.ReplaceProfile(now, task, profile)
+	lifecycle.DecideTask(now, task, preemption.GetClaim(task).Report)
+	return p.committer.CommitTasks(now, append(postponed, task)...) == nil
 }

@@ -42,6 +42,26 @@ func shiftReservations(host Host, now int64, cell *ledger.Cell, budget *timeline
 	return nil
 }
 
+// MakeRoom returns the next revisions of the tasks that it postpones so that the power of grant is free on cell, and whether it then is.
+func MakeRoom(state *ledger.State, host Host, now int64, cell *ledger.Cell, grant timeline.Grant) ([]*ledgerpb.Task, bool) {
+	var budget timeline.Timeline
+	budget.CopyFrom(&cell.Timeline, now)
+	for task := range cell.StartedTasks {
+		if task.Cell == cell.Name && ledger.HasScheduledEviction(task) {
+			occupation := ledger.GetOccupation(task, cell.Name)
+			budget.Remove(task.Eviction.ReleaseAt, occupation.End, occupation.Load)
+		}
+	}
+	budget.AddGrant(grant)
+	revisions := shiftReservations(host, now, cell, &budget, nil)
+	for _, task := range revisions {
+		ledger.AddReservations(&budget, state.Task(task.Id), cell.Name, -1)
+		ledger.AddReservations(&budget, task, cell.Name, 1)
+	}
+	shortfall, _ := budget.FindConflict(grant)
+	return revisions, !shortfall.IsFound()
+}
+
 // canShift reports whether the task has a window, or a profile whose job loses nothing by a suspension.
 func canShift(now int64, task *ledgerpb.Task) bool {
 	if ledger.HasAdvanceReservation(task) {
