@@ -185,7 +185,7 @@ func TestTaskThatFitsOnlyALittleLaterWaitsThatLongForASave(t *testing.T) {
 	s := newTestShard(t, 3, 1)
 	s.submit("job", 100, second, hour, mayOverrun, asCrashSafeProgram, withMemory(cellMemory), onPlatform("p0"))
 	s.advanceEndless("job", 5*second)
-	s.submit("window", 1700, hour, 2*hour, onPlatform("p0"), startingAt(s.now+11*second))
+	s.submit("window", 1700, hour, hour+11300, onPlatform("p0"), startingAt(s.now+11*second))
 
 	s.submit("waiter", 1000, 10*second, minute, withMemory(cellMemory), onPlatform("p0"))
 
@@ -479,4 +479,17 @@ func TestCriticalTaskDoesNotWaitForAJobWhoseQuotaItTakes(t *testing.T) {
 	s.submit("large", 300, 10*second, 2*minute, asCritical, withMemory(cellMemory), onPlatform("p0"))
 
 	s.expectFirstInstanceRunning("large")
+}
+
+func TestNewWindowShiftsALaterOneInsteadOfShorteningASave(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("job", 100, second, hour, mayOverrun, asCrashSafeProgram, withMemory(cellMemory), onPlatform("p0"))
+	s.advanceEndless("job", 5*second)
+	s.submit("later", 1700, hour, 2*hour, onPlatform("p0"), startingAt(s.now+11*second))
+
+	waiter := s.submit("waiter", 1000, 10*second, minute, withMemory(cellMemory), onPlatform("p0"))
+
+	expectEqual(t, "version of the first decision", waiter.Decision.Version, 1)
+	expectEqual(t, "start in the first decision", waiter.Decision.WindowStart, s.now+s.planner.estimateSaveTime(s.tasks["job"]))
+	s.expectReservedWindow("later", true)
 }

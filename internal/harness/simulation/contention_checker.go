@@ -48,9 +48,9 @@ type taskHistory struct {
 	leasedEpoch uint64
 	// evictorID is the last task that an eviction of that instance has named, or 0.
 	evictorID uint64
-	// isLosingProfile is set during a transaction that stops or fences that instance, and shortenedEpoch is its epoch if its evictor was an urgent higher rank then.
-	isLosingProfile bool
-	shortenedEpoch  uint64
+	// losingRecord is its previous record during a transaction that stops or fences that instance, and shortenedEpoch is its epoch if its evictor was an urgent higher rank then.
+	losingRecord   *ledgerpb.Task
+	shortenedEpoch uint64
 	// lostProfileAt is when the last such transaction committed.
 	lostProfileAt time.Duration
 	// wasDrained is set if its cell has been draining since then.
@@ -98,9 +98,8 @@ func (c *contentionChecker) observeTask(old, task *ledgerpb.Task) {
 	if !c.shard.hasReservation(old) && c.shard.hasReservation(task) {
 		c.gainerIDs = append(c.gainerIDs, task.Id)
 	}
-	history.isLosingProfile = occupiesMemory(old) && getStop(old) == nil && (getStop(task) != nil || task.Epoch != old.Epoch)
-	if history.isLosingProfile {
-		history.lostProfileAt = c.shard.cluster.Now()
+	if occupiesMemory(old) && getStop(old) == nil && (getStop(task) != nil || task.Epoch != old.Epoch) {
+		history.losingRecord, history.lostProfileAt = old, c.shard.cluster.Now()
 	}
 	if task.Status == ledgerpb.Status_STATUS_REJECTED {
 		c.checkRejection(task)
@@ -116,23 +115,29 @@ func (c *contentionChecker) observeTransaction() {
 			history.wasDrained = true
 		}
 		// The cell stops the job later, when its evictor may have finished or been updated.
-		if history.isLosingProfile && history.instance != nil && c.hasUrgentEvictor(history) {
-			history.shortenedEpoch = history.instance.task.Epoch
+		if old := history.losingRecord; old != nil {
+			instance := history.instance
+			if instance == nil || instance.task.Epoch != old.Epoch {
+				instance = &job{task: old} // The cell may yet start it before the stop arrives.
+			}
+			if c.hasUrgentEvictor(history.evictorID, instance) {
+				history.shortenedEpoch = old.Epoch
+			}
 		}
-		history.isLosingProfile = false
+		history.losingRecord = nil
 	}
 	c.gainerIDs = nil
 }
 
-// hasUrgentEvictor reports whether the task that takes the profile of the history's instance may shorten its save.
+// hasUrgentEvictor reports whether the task that takes the profile of instance may shorten its save.
 // An eviction that takes a lease's power names no task, so any competitor that gets a reservation in the same transaction counts.
-func (c *contentionChecker) hasUrgentEvictor(history *taskHistory) bool {
-	if history.evictorID != 0 {
-		evictor := c.shard.liveTasks[history.evictorID]
-		return evictor != nil && c.mayShortenSave(evictor, history.instance)
+func (c *contentionChecker) hasUrgentEvictor(evictorID uint64, instance *job) bool {
+	if evictorID != 0 {
+		evictor := c.shard.liveTasks[evictorID]
+		return evictor != nil && c.mayShortenSave(evictor, instance)
 	}
 	return slices.ContainsFunc(c.gainerIDs, func(id uint64) bool {
-		return c.sharesBudget(c.shard.liveTasks[id], history.instance.task) && c.mayShortenSave(c.shard.liveTasks[id], history.instance)
+		return c.sharesBudget(c.shard.liveTasks[id], instance.task) && c.mayShortenSave(c.shard.liveTasks[id], instance)
 	})
 }
 
@@ -241,7 +246,7 @@ func (c *contentionChecker) mayShortenSave(other *ledgerpb.Task, stopped *job) b
 		return false
 	}
 	history := c.histories[other.Id]
-	hasStartedEarlier := history.instance != nil && history.firstStartedAt < c.histories[task.Id].firstStartedAt
+	hasStartedEarlier := history.instance != nil && (c.histories[task.Id].instance == nil || history.firstStartedAt < c.histories[task.Id].firstStartedAt)
 	mayOutrank := hasLeaseRank || other.Tenant != task.Tenant || isCritical(other) || other.Spec.Priority > task.Spec.Priority || other.Spec.Priority == task.Spec.Priority && hasStartedEarlier
 	end := other.Spec.Deadline
 	if windows := c.shard.cells[other.Cell].GetMaintenanceWindows(); len(windows) > 0 {

@@ -162,6 +162,12 @@ func (f contentionFixture) stopJobForUninterruptibleStart() {
 	f.checkSaveTime(f.job)
 }
 
+// stopJobBeforeItsStart is stopJobForFinishedTask, but the cell starts the job only after the transaction that stops it.
+func (f contentionFixture) stopJobBeforeItsStart(deadline int64) {
+	f.histories[f.job.task.Id].instance = nil
+	f.stopJobForFinishedTask(deadline)
+}
+
 // restartJobAfterReclaim exhausts the job's restarts, and adds one after a competitor has ended its loan with ownerStatus.
 func (f contentionFixture) restartJobAfterReclaim(lease *ledgerpb.Lease, ownerCell string, ownerStatus ledgerpb.Status) {
 	f.restartJob(4)
@@ -231,6 +237,8 @@ func TestContentionCheckerFindsPlantedViolations(t *testing.T) {
 		"later critical job cannot pause":  {func(f contentionFixture) { f.stopJobForLaterUninterruptibleJob(critical) }, ""},
 		"later batch job cannot pause":     {func(f contentionFixture) { f.stopJobForLaterUninterruptibleJob(batch) }, "save time:"},
 		"such a job only begins":           {contentionFixture.stopJobForUninterruptibleStart, "save time:"},
+		"late start, urgent evictor":       {func(f contentionFixture) { f.stopJobBeforeItsStart(15_000) }, ""},
+		"late start, evictor can wait":     {func(f contentionFixture) { f.stopJobBeforeItsStart(60_000) }, "save time:"},
 		"reclaim from a lease":             {func(f contentionFixture) { f.restartJobAfterReclaim(lease, "p0-c0", started) }, ""},
 		"reclaim from a reservation":       {func(f contentionFixture) { f.restartJobAfterReclaim(nil, "p0-c0", started) }, "restarts:"},
 		"reclaim on another cell":          {func(f contentionFixture) { f.restartJobAfterReclaim(lease, "p0-c1", started) }, "restarts:"},

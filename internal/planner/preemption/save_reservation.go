@@ -46,9 +46,10 @@ func (r *reconciliation) listShortSaves(state *ledger.State, link Link) (saves [
 		if task.Lease != nil && ledger.SavesOnStopSignal(task) {
 			demand := timeline.Demand{Load: lifecycle.GetLoad(task.Spec)}
 			end := min(start+task.Spec.StopGracePeriod, lifecycle.GetReservationEnd(task), task.Lease.ExpiresAt)
-			// A renewal gains power at the cost of a reservation only for a suspended job that is about to be evicted.
-			if previousEnd := lifecycle.GetReservationEnd(old); old.Lease != nil && !ledger.IsBorrowing(old) && (previousEnd > r.now || o.releaseAt == timeline.Forever) {
-				end = min(end, previousEnd)
+			// A renewal gains power at the cost of a reservation only for a suspended job whose eviction would discard work.
+			needsResumption := lifecycle.GetReservationEnd(old) <= r.now && o.releaseAt != timeline.Forever && old.WorkDone > ledger.GetResumePoint(old).GetWorkDone()
+			if old.Lease != nil && !ledger.IsBorrowing(old) && !needsResumption {
+				end = min(end, lifecycle.GetReservationEnd(old))
 			}
 			save.power = timeline.Grant{Start: max(r.now, start, getEnd(o.profile)), End: end, Load: demand.ScaleLoad(task.Spec.MinPower)}
 		}
@@ -81,23 +82,38 @@ func reserveSaves(state *ledger.State, planner Planner, cell *ledger.Cell, trans
 		duration = max(duration, save.footprint.End-r.now, save.power.End-r.now)
 	}
 	for ; len(saves) > 0 && duration > lifecycle.StartLead; duration /= 2 {
-		budget, taskCount := newReconciliation(state, cell, transaction).budget, len(transaction.Tasks)
+		budget := newReconciliation(state, cell, transaction).budget
 		budget.AddProfile(r.listHeldGrants(saves, r.now+duration))
 		budget.Remove(r.now+duration, timeline.Forever, r.indefiniteFootprint) // A window that waits for such a job may still be shifted.
-		transaction.Tasks = append(transaction.Tasks, shiftReservations(planner.NewHost(cell), r.now, cell, &budget, transaction.Tasks)...)
-		if len(transaction.Tasks) == taskCount {
+		revisions := shiftReservations(planner.NewHost(cell), r.now, cell, &budget, transaction.Tasks)
+		if len(revisions) == 0 {
+			continue
+		}
+		unchanged := slices.DeleteFunc(slices.Clone(transaction.Tasks), func(task *ledgerpb.Task) bool { return findTask(revisions, task.Id) != nil })
+		trial := allotCell(state, cell, &ledgerpb.Transaction{Time: r.now, Cells: transaction.Cells, Tasks: append(unchanged, revisions...)})
+		if sumMissingTime(trial.listShortSaves(state, planner)) >= sumMissingTime(saves) {
 			continue
 		}
 		if task := saves[0].occupant.task; !slices.Contains(transaction.Tasks, task) {
 			// Only beside a revised instance does the ledger admit a window that waits for a footprint.
-			transaction.Tasks = append(transaction.Tasks, lifecycle.CopyTask(task))
+			revisions = append(revisions, lifecycle.CopyTask(task))
 		}
-		if next := allotCell(state, cell, transaction); sumMissingTime(next.listShortSaves(state, planner)) < sumMissingTime(saves) {
-			return next
-		}
-		transaction.Tasks = transaction.Tasks[:taskCount]
+		addRevisions(transaction, revisions)
+		return allotCell(state, cell, transaction)
 	}
 	return r
+}
+
+// addRevisions adds revisions to transaction. If that already has a record of the task, which is then a window, it changes that record, which the caller's reply shares.
+func addRevisions(transaction *ledgerpb.Transaction, revisions []*ledgerpb.Task) {
+	for _, revision := range revisions {
+		if task := findTask(transaction.Tasks, revision.Id); task != nil {
+			revision.Decision.Version, revision.Decision.Verdict = task.Decision.Version, task.Decision.Verdict
+			task.Reservation, task.StorageCells, task.Decision = revision.Reservation, revision.StorageCells, revision.Decision
+		} else {
+			transaction.Tasks = append(transaction.Tasks, revision)
+		}
+	}
 }
 
 // listHeldGrants returns what the occupants have until end if they also get saves, and the footprint that any without a lease has later.

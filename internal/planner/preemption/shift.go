@@ -22,11 +22,15 @@ type shift struct {
 }
 
 // shiftReservations returns the next revisions of the tasks that it postpones to make room in budget, which contains
-// all reservations of cell. Every task still finishes in time. Those of fixedTasks, and any without the slack, stay as they are.
-func shiftReservations(host Host, now int64, cell *ledger.Cell, budget *timeline.Timeline, fixedTasks []*ledgerpb.Task) []*ledgerpb.Task {
-	tasks := slices.DeleteFunc(slices.Collect(cell.Tasks()), func(task *ledgerpb.Task) bool {
-		return task.Cell != cell.Name || !canShift(now, task) || slices.ContainsFunc(fixedTasks, func(fixed *ledgerpb.Task) bool { return fixed.Id == task.Id })
-	})
+// all reservations of cell. Every task still finishes in time. newRecords replace their tasks, and only the windows among them may be postponed.
+func shiftReservations(host Host, now int64, cell *ledger.Cell, budget *timeline.Timeline, newRecords []*ledgerpb.Task) []*ledgerpb.Task {
+	tasks := slices.DeleteFunc(slices.Collect(cell.Tasks()), func(task *ledgerpb.Task) bool { return findTask(newRecords, task.Id) != nil })
+	for _, task := range newRecords {
+		if ledger.HasAdvanceReservation(task) {
+			tasks = append(tasks, task)
+		}
+	}
+	tasks = slices.DeleteFunc(tasks, func(task *ledgerpb.Task) bool { return task.Cell != cell.Name || !canShift(now, task) })
 	slices.SortStableFunc(tasks, func(a, b *ledgerpb.Task) int {
 		return cmp.Or(cmp.Compare(findLastStart(now, a), findLastStart(now, b)), cmp.Compare(computeSlack(a), computeSlack(b)))
 	})
@@ -62,13 +66,21 @@ func MakeRoom(state *ledger.State, host Host, now int64, cell *ledger.Cell, gran
 	return revisions, !shortfall.IsFound()
 }
 
+// findTask returns the one of tasks with id, or nil.
+func findTask(tasks []*ledgerpb.Task, id uint64) *ledgerpb.Task {
+	if index := slices.IndexFunc(tasks, func(task *ledgerpb.Task) bool { return task.Id == id }); index >= 0 {
+		return tasks[index]
+	}
+	return nil
+}
+
 // canShift reports whether the task has a window, or a profile whose job loses nothing by a suspension.
 func canShift(now int64, task *ledgerpb.Task) bool {
 	if ledger.HasAdvanceReservation(task) {
 		return true
 	}
 	return len(task.Reservation) > 0 && task.Phase == ledger.PhaseActive && task.Eviction == nil && !task.Spec.ForbidSuspension &&
-		ledger.GetDispatch(task) == nil && lifecycle.ComputeUncoveredWork(task) == 0 && lifecycle.GetReservationEnd(task) > now
+		ledger.GetDispatch(task) == nil && !ledger.IsOverrunning(task) && lifecycle.ComputeUncoveredWork(task) == 0 && lifecycle.GetReservationEnd(task) > now
 }
 
 // findLastStart returns when the task's reservation begins its last uninterrupted run, or now if that is in progress.
