@@ -14,6 +14,7 @@ from history import (
     get_key,
     get_profile,
     is_finished,
+    parse_time,
 )
 
 FRACTION_TOLERANCE = 1e-9
@@ -60,6 +61,11 @@ def check_device_use(history: History) -> Violations:
     ends: dict[tuple[Key, str], float] = {
         (get_key(e), e["epoch"]): e["time"] for kind in ("STOPPED", "EXITED") for e in history.list_job_events(kind)
     }
+    # A cell logs an exit once it has stored the result, but reports the end of the processes at once.
+    for commit in history.commits[0]:
+        for task in commit.get("tasks", []):
+            if task.get("phase") == "TASK_PHASE_STORING" and (instance := (get_key(task), task["epoch"])) in ends:
+                ends[instance] = min(ends[instance], parse_time(commit["time"]))
     uses: dict[tuple[str, int], list[tuple[float, float, Key]]] = defaultdict(list)
     for event in history.list_job_events("STARTED"):
         key = get_key(event)

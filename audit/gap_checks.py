@@ -69,7 +69,7 @@ def check_gap_restarts(history: History) -> Violations:
     """A planned gap by itself restarts no job, and every job of a gap's cohort finishes soon after the contact."""
     for gap in history.events["gap"]:
         if not gap["has_finished"]:
-            yield f"the cohort {gap['keys'][0]} had not finished at {gap['time']}"
+            yield f"a task of the cohort of {gap['keys'][0]} had not finished at {gap['time']}"
         for time, task in list_committed_tasks(history) if gap.get("is_undisturbed") else []:
             decision = task["decision"]
             is_restart = decision["reason"]["code"] in ("REASON_CODE_CELL_LOST", "REASON_CODE_INSTANCE_RESTARTED")

@@ -520,6 +520,17 @@ class ChecksTest(unittest.TestCase):
         history = History(list(build_events().values()))
         self.assertEqual([violation for check in CHECKS.values() for violation in check(history)], [])
 
+    def test_device_is_free_once_its_job_stores_its_result(self) -> None:
+        cases = [("STORING", "1", 4, 0), ("STORING", "1", 5, 1), ("STORING", "2", 3, 1), ("EXECUTING", "1", 3, 1)]
+        for phase, epoch, seconds, expected_count in cases:
+            with self.subTest(phase=phase, epoch=epoch, seconds=seconds):
+                events = build_device_events()
+                set_value(events, "running.commit.tasks.1.deviceIndexes", [0])
+                task = events["running"]["commit"]["tasks"][0] | {"phase": f"TASK_PHASE_{phase}", "epoch": epoch}
+                events["storing"] = events["running"] | {"commit": {"time": format_time(seconds), "tasks": [task]}}
+                violations = list(CHECKS["device_use"](History(list(events.values()))))
+                self.assertEqual(len(violations), expected_count, violations)
+
     def test_each_mutation_is_found(self) -> None:
         for name, path, value in MUTATIONS:
             with self.subTest(check=name, path=path):
