@@ -131,3 +131,8 @@ The same tester read these changes of other authors.
 | A reused grant must cause no conflict, where it had to be refused (624319d9) | As strict. The refusal of a conflicting push keeps its test in `checkpoint`. |
 | An arriving move counts as a reservation; an urgent task that gains one in the same transaction explains a lease's lost save; a lease may restart for one window while it halves the remaining time; a victim may name an earlier window (3f1ee892) | Approved. Each has a planted violation beside it, and the quick set no longer tolerates a lost save. |
 | A job of higher priority that forbids suspension explains a lost save (3f1ee892) | Too wide: it also excused a task with ten minutes of slack that had not yet started. |
+| That excuse now needs an instance that ran before the eviction (15e6f3b0) | Approved. The reviewer's violation is planted. |
+| A restart excuses a discarded result only if the disk lacks it (161f294d) | Stricter. |
+| A dispatched start is early only by both the agent's clock and the true time (c3530bb5) | Approved. A start at or after the true earliest start breaks no promise. |
+| A restored stage keeps its failed dependencies (49c7c567) | Stricter: three tests replace an expected failure. |
+| The test of a small task in gaps forbids the suspension of its jobs (61795ac7) | The same assertions, in a narrower case. Nothing checks that task's estimate now that its larger rivals may postpone jobs. |
