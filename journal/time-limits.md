@@ -58,6 +58,7 @@ without a prediction, so that price is too high. The attempt did find a bug: a s
 The simulation let any restart of an agent discard a job that had ended. It now does so only if the disk lacks that job's saved exit. That found a bug in pipeline seed 6100386: the ledger adopted a partner's claim of a result,
 and the partner restarted before it saw that. Its registration named only the dispatched instance, so the adopted one was fenced, and a job that had succeeded was rejected. It now names both. That was 5 of the first 1,800 seeds from 6,100,000.
 
-The rule spares the late registration of a process that has died since, which cannot know of a later result (seed 6101766). That job runs again. Refusing such a registration would need an order of boots, which random IDs lack.
+The rule spares the late registration of a process that has died since, which cannot know of a later result (seeds 6101766, 6111149 and 6111237). That is the new issue `late-registration-restarts-jobs`.
+To refuse such a registration, an agent would have to store its earlier boot IDs and send them. IDs ordered by the wall clock need no field, but would delay an agent whose clock was set back, and the first one after an upgrade. Neither was built.
 
 In seed 6100678 the checker was wrong. A pause delayed the first response of a session, which set the simulated agent's clock 8 s back between its decision to start a job and the start. The true time was after the earliest start.
