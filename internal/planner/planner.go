@@ -65,6 +65,7 @@ type Planner struct {
 	revocableCount int
 	scratch        scratch
 
+	isTrimming  bool
 	leaderSince int64
 	fullTenants map[string]bool
 	costRate    costRate
