@@ -130,7 +130,7 @@ func checkCellBudget(cell *Cell, now int64) error {
 	name := cell.Name
 	cell.restoreTimeline(now)
 	cell.Timeline.Trim(now)
-	if step, found := cell.Timeline.FindOvercommit(now); found && !cell.IsTrimmed() {
+	if step, found := cell.Timeline.FindOvercommit(now); found {
 		return fmt.Errorf("cell %q at time %d: reserved=%+v limit=%+v: %w",
 			name, max(now, step.Start), step.Reserved, step.Limit, ErrOvercommitted)
 	}

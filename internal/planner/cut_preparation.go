@@ -18,7 +18,6 @@ type PreparedCut struct {
 	record    *ledgerpb.Cell
 	revisions []*ledgerpb.Task
 	change    ledger.PreparedChange
-	isTrimmed bool
 	host      cutHost
 	plan      preemption.Plan
 }
@@ -40,7 +39,7 @@ func (p *Planner) PrepareCut(now int64, publication *ledgerpb.Publication, cut *
 		return
 	}
 	if record, refusal := telemetry.ApplyPublication(now, cell.Record, publication); record != nil && refusal == nil {
-		p.planShedding(now, cell, record, cut, p.isTrimming)
+		p.planShedding(now, cell, record, cut)
 		cut.publication, cut.time, cut.cell, cut.changeCount = publication, now, cell, cell.GetChangeCount()
 	}
 }
@@ -63,18 +62,14 @@ func (c *PreparedCut) releaseRecords() {
 }
 
 // planShedding fills cut with record, the next record of cell, and with the shedding that its limits force. cell is nil if it is new.
-func (p *Planner) planShedding(now int64, cell *cellEntry, record *ledgerpb.Cell, cut *PreparedCut, mayTrim bool) {
+func (p *Planner) planShedding(now int64, cell *cellEntry, record *ledgerpb.Cell, cut *PreparedCut) {
 	cut.releaseRecords()
-	cut.isTrimmed = false
 	cut.record, cut.host = record, cutHost{planHost: planHost{planner: p, cell: cell}}
 	if cell == nil || cell.TaskCount() == 0 {
 		return
 	}
 	limits := ledger.ComputeCustomerLimits(record)
 	if cell.Timeline.FitsLimits(limits, now) {
-		return
-	}
-	if cut.isTrimmed = mayTrim && !cell.HasRevocableInstances(); cut.isTrimmed {
 		return
 	}
 	cut.plan.Reset(&cut.host, now, cell.Cell, p.state.DecodeCellTasks(cell.Cell, &cut.change))
@@ -90,7 +85,6 @@ func (p *Planner) planShedding(now int64, cell *cellEntry, record *ledgerpb.Cell
 func (p *Planner) commitCut(now int64, cut *PreparedCut) (err error) {
 	transaction := p.committer.NewTransaction(now, cut.revisions...)
 	transaction.Cells = []*ledgerpb.Cell{cut.record}
-	p.addTrimMarker(transaction, cut)
 	p.committer.AddCost(cut.host.cost)
 	p.RunWithPrepared(transaction, &cut.change, func() { err = p.committer.Commit(transaction) })
 	return err

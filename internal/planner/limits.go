@@ -31,7 +31,7 @@ func (p *Planner) addPublisherGrace(cell *cellEntry, dueAt, grace int64) int64 {
 func (p *Planner) commitLimits(now int64, cell *cellEntry, record *ledgerpb.Cell) error {
 	cut := &p.scratch.cut
 	defer cut.releaseRecords()
-	p.planShedding(now, cell, record, cut, false)
+	p.planShedding(now, cell, record, cut)
 	return p.commitCut(now, cut)
 }
 

@@ -65,7 +65,6 @@ type Planner struct {
 	revocableCount int
 	scratch        scratch
 
-	isTrimming  bool
 	leaderSince int64
 	fullTenants map[string]bool
 	costRate    costRate

@@ -95,7 +95,6 @@ type Core struct {
 
 	queues       [classCount]commandQueue
 	publications publicationQueue
-	trimmedCells []string
 	preparedCuts [maxPreparedCuts]planner.PreparedCut
 	// preparedChanges is parallel to the chunk of transactions that a follower applies.
 	preparedChanges [ledger.PrefetchCount]ledger.PreparedChange

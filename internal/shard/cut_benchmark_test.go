@@ -29,8 +29,6 @@ type fullFleet struct {
 	sequence uint64
 	// follower has the leader's entries as events. It applies them when a benchmark calls its step.
 	follower *fixture
-	// postponedCells replaces trimmedCells until executeRedecisions.
-	postponedCells []string
 }
 
 // newFullFleet gives each job stateBytes, and pins every tenth to a platform.
@@ -94,20 +92,6 @@ func (f *fullFleet) makePublishCommand(powerFactor float64) *ledgerpb.Command {
 func (f *fullFleet) executeCommands(commands ...*ledgerpb.Command) {
 	lookup := &store.Lookup{Sequence: f.committedSequence, Tasks: make([]*ledgerpb.Task, len(commands))}
 	for answer := f.enqueue(lookup, commands...); !answer.isDone; {
-		f.runUntil(f.log.now + 1)
-	}
-}
-
-// executeLimits is executeCommands for a publication, and begins no re-decision.
-func (f *fullFleet) executeLimits(command *ledgerpb.Command) {
-	for answer := f.enqueue(&store.Lookup{Sequence: f.committedSequence, Tasks: make([]*ledgerpb.Task, 1)}, command); !answer.isDone; {
-		f.runUntil(f.log.now + 1)
-		f.postponedCells, f.trimmedCells = append(f.postponedCells, f.trimmedCells...), nil
-	}
-}
-
-func (f *fullFleet) executeRedecisions() {
-	for f.trimmedCells, f.postponedCells = f.postponedCells, nil; len(f.trimmedCells)+f.countUncommitted() > 0; {
 		f.runUntil(f.log.now + 1)
 	}
 }
@@ -211,17 +195,8 @@ func BenchmarkCutOfLongJobs(b *testing.B) {
 						totals[label+"-s/cut"] += serialTime.Seconds()
 						totals[label+"-worker-s/cut"] += workerTime.Seconds()
 					}
-					addTimes(f.fixture, "leader", func() { f.executeLimits(cut) })
+					addTimes(f.fixture, "leader", func() { f.executeCommands(cut) })
 					addTimes(f.follower, "follower", f.follower.step)
-					if trimsCuts {
-						addTimes(f.follower, "trim", func() {
-							for cell := range f.follower.state.Cells("") {
-								totals["trimmed/cut"] += float64(len(cell.TrimReservations(f.log.now)))
-							}
-						})
-						addTimes(f.fixture, "later-leader", f.executeRedecisions)
-						addTimes(f.follower, "later-follower", f.follower.step)
-					}
 					totals["records/cut"] += f.computeTotals().revisionCount - before.revisionCount
 				}
 				for unit, total := range totals {

@@ -54,10 +54,9 @@ func (c *Core) enqueuePublications(queued *queuedCommand) bool {
 
 // runPublications plans publications for one turn, and returns its length.
 func (c *Core) runPublications() time.Duration {
-	if c.publications.isEmpty() && len(c.trimmedCells) == 0 {
+	if c.publications.isEmpty() {
 		return 0
 	}
-	c.planner.SetTrimming(trimsCuts)
 	clock, timeSlice := c.log.Now(), minPublicationSlice
 	if c.cutStartTime != 0 {
 		timeSlice = min(max(publicationWeight*clock.Sub(c.publicationTurnEnd), minPublicationSlice), maxPublicationSlice)
@@ -67,26 +66,20 @@ func (c *Core) runPublications() time.Duration {
 	}
 	turnStart, sliceEnd := clock, clock.Add(timeSlice)
 	for count := 0; count < maxTurnCommands && c.canRunPublications() && clock.Before(sliceEnd); {
-		hadPublications := !c.publications.isEmpty()
 		count += c.runPublicationBatch(clock.UnixMilli())
-		if clock = c.log.Now(); hadPublications && c.publications.isEmpty() {
-			break // The last limits are proposed before any re-decision.
-		}
+		clock = c.log.Now()
 	}
 	c.publicationTurnEnd = clock
 	return clock.Sub(turnStart)
 }
 
 func (c *Core) canRunPublications() bool {
-	return (!c.publications.isEmpty() || len(c.trimmedCells) > 0) && c.hasCapacity(classControl)
+	return !c.publications.isEmpty() && c.hasCapacity(classControl)
 }
 
 // runPublicationBatch plans and commits the publications that are due first, and returns their number.
 // Every cut is planned against the state before the batch, so no decision depends on the number of goroutines.
 func (c *Core) runPublicationBatch(now int64) int {
-	if c.publications.isEmpty() {
-		return c.runRedecisionBatch(now)
-	}
 	entries, cutIndexes := make([]*queuedPublication, 0, maxPreparedCuts), make([]int, 0, maxPreparedCuts)
 	for taskCount := 0; len(entries) < maxPreparedCuts && taskCount < maxPreparedTasks && !c.publications.isEmpty(); {
 		entry := c.publications.pop()
@@ -110,9 +103,6 @@ func (c *Core) runPublication(now int64, entry *queuedPublication, cut *planner.
 	command := &ledgerpb.PublishCommand{Publications: []*ledgerpb.Publication{entry.publication}, SkipsNewCells: entry.key.skipsNewCells}
 	result := c.planner.ExecuteCut(now, command, cut)
 	c.collectChanges()
-	if trimsCuts && entry.mayShed && c.state.Cell(entry.key.cell).IsTrimmed() {
-		c.trimmedCells = append(c.trimmedCells, entry.key.cell)
-	}
 	for _, waiter := range entry.waiters {
 		if result.Refusal != ledgerpb.Refusal_REFUSAL_NONE {
 			waiter.result.Refusal, waiter.result.Message = result.Refusal, result.Message
@@ -130,7 +120,7 @@ func (c *Core) runPublication(now int64, entry *queuedPublication, cut *planner.
 // A cut of many cells so commits before the progress reports and the re-placement that it causes.
 func (c *Core) measureCut() (age int64, isInProgress bool) {
 	now := c.getTime()
-	if len(c.trimmedCells) == 0 && (c.publications.isEmpty() || !c.publications.hasDuePublication(now)) {
+	if c.publications.isEmpty() || !c.publications.hasDuePublication(now) {
 		c.cutStartTime, c.isCutSlow = 0, false
 		return 0, false
 	}
@@ -149,6 +139,5 @@ func (c *Core) failPublications() {
 			waiter.queued.call.finish(ErrNotLeader)
 		}
 	}
-	c.trimmedCells = nil
 	c.publications.commandCount, c.cutStartTime, c.isCutSlow = 0, 0, false
 }
