@@ -202,14 +202,14 @@ func TestPassingOutageRejectsNoPipelineWithADistantDeadline(t *testing.T) {
 	}
 }
 
-func TestProvisionalStageIsPlannedAgainWhenItsDeclarationNoLongerFits(t *testing.T) {
+func TestFirstStageIsPlannedAgainWhenItsDeclarationNoLongerFits(t *testing.T) {
 	s := newTestShard(t, 1, 1)
 	s.finishPrograms("earlier", 1)
-	s.submit("root", 5, second, declaredTime+minute, dependingOn())
 	s.submit("other/owner", 1700, 2*minute, 2*minute+second, withoutSuspension)
-	s.submit("consumer", 1000, declaredTime, declaredTime+minute, dependingOn("root"), mayOverrun)
+	s.submit("first", 1000, declaredTime, declaredTime+minute, dependingOn(), mayOverrun)
+	s.submit("consumer", 100, second, declaredTime+minute, dependingOn("first"))
 	s.advance(2*minute + 2*second)
-	s.expectStatus("consumer", pb.Status_STATUS_STARTED)
+	s.expectStatus("first", pb.Status_STATUS_STARTED)
 }
 
 func TestStageOfANewTenantIsNotRejectedForItsDeclaration(t *testing.T) {
