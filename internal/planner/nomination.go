@@ -147,7 +147,7 @@ func (p *Planner) nominatePlacement(now int64, task *ledgerpb.Task, owner *tenan
 	}
 
 	// 3. Search for an advance reservation. A lower class only learns when it could have one, until it is urgent.
-	search.demand.LatestStart = min(latestStart, max(search.demand.Start, p.pipelines.GetLatestWindowStart(task)))
+	search.demand.LatestStart = latestStart
 	search.searchCells(preferredCells)
 	if search.best != nil && !mayReserve && !isUrgent && rank < ledger.RankExcess {
 		return search.nominateWait(max(start, estimate(search.getProfile()[0].Start)))

@@ -8,7 +8,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
-	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
 // Tick reviews the pipelines that are due, until the committer's cost limit.
@@ -33,7 +32,7 @@ func (m *Manager) reviewPipeline(now int64, id uint64) {
 		memberIDs = append(memberIDs, pipeline.tasks[index].Id)
 	}
 	for entry := range m.listEntries(pipeline) {
-		entry.initialWork, entry.isOversized, entry.latestStart, entry.memberIDs = pipeline.initialWork, pipeline.isTruncated, 0, memberIDs
+		entry.initialWork, entry.isOversized, entry.memberIDs = pipeline.initialWork, pipeline.isTruncated, memberIDs
 		m.setReview(entry, 0)
 		m.endWait(now, entry, pipeline.hasBegun)
 	}
@@ -73,25 +72,11 @@ func (m *Manager) reviewWaitingPipeline(now int64, pipeline *outline) {
 		})
 	}
 	if last := m.getLastEntry(pipeline); last != nil && now < latestStart {
-		for entry := range m.listEntries(pipeline) {
-			entry.latestStart = latestStart
-		}
 		m.setReview(last, latestStart)
 		m.enqueuePipeline(now, last, pipeline, latestStart)
 	} else if last != nil {
 		m.setReview(last, now+max(maxReviewDelay, (now-pipeline.readyAt)/lateReviewDivisor))
 	}
-}
-
-// GetLatestWindowStart returns by when a reserved window of the task must begin, or timeline.Forever. A window keeps
-// its pipeline from being rejected, so it must not follow the time at which that would be.
-func (m *Manager) GetLatestWindowStart(task *ledgerpb.Task) int64 {
-	if task.Spec.Pipeline != nil {
-		if entry := m.stages[task.Id]; entry != nil && entry.latestStart != 0 {
-			return entry.latestStart
-		}
-	}
-	return timeline.Forever
 }
 
 // listEntries yields the entries of those stages of pipeline that are still live.

@@ -86,8 +86,6 @@ type stage struct {
 	isOversized bool
 	// initialWork is that of the last outline of its pipeline.
 	initialWork int64
-	// latestStart is that of its pipeline while that waits for its start, and otherwise 0.
-	latestStart int64
 	// memberIDs lists the stages of its pipeline while that has not begun. The edges among the consumers of a first stage end with that stage.
 	memberIDs []uint64
 	// position is valid while isAdmitted.
