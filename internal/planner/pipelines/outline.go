@@ -140,7 +140,7 @@ func (o *outline) measure(graph Graph, fleet Fleet) {
 // computeLatestStart returns by when the pipeline must begin, if its deadlines were later by extension. That leaves a margin for the waits of its later stages.
 func (o *outline) computeLatestStart(extension int64) int64 {
 	slack := o.slack + extension
-	wait := slack - min(timeline.MulDiv(max(0, slack), marginSlackPercent, 100), timeline.MulDiv(o.pathTime, marginPathPercent, 100)+o.supplyTime)
+	wait := slack - min(timeline.MulDiv(max(0, slack), marginSlackPercent, 100), timeline.MulDiv(o.pathTime, marginPathPercent, 100)+marginSupplyFactor*o.supplyTime)
 	if slack <= 0 {
 		// Its run times may be declared far too high.
 		wait = (o.pathTime + slack) / overstatedWaitDivisor

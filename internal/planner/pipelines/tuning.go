@@ -23,9 +23,10 @@ const (
 // The latest start of a pipeline.
 const (
 	// It keeps marginSlackPercent of its slack for its later stages, but at most marginPathPercent of its critical path
-	// plus the time that the whole fleet needs for its work. That matters for a wide pipeline on few cells.
+	// plus marginSupplyFactor times the time that the whole fleet needs for its work. That matters on few cells.
 	marginSlackPercent = 50
 	marginPathPercent  = 10
+	marginSupplyFactor = 8
 	// A pipeline without any slack may wait for the time to its deadline over overstatedWaitDivisor.
 	overstatedWaitDivisor = 4
 	// One that is late without competitors is reviewed again after its wait over lateReviewDivisor.
