@@ -104,7 +104,14 @@ func (f *flow) getIncomingRate(c *cell) float64 {
 	return f.rate * f.uses[slices.IndexFunc(f.uses, func(use linkUse) bool { return use.link == &c.receiveLink })].weight
 }
 
+// From minBatchedFlowCount flows on, updates are on a grid of maxUpdateCount steps over the run, which is 0.2 s for a day.
+// Each takes a pass over all flows, so their cost would otherwise grow with the square of the fleet.
+const minBatchedFlowCount, maxUpdateCount = 200, 400_000
+
 func (n *network) scheduleUpdate(time int64) {
+	if step := (n.run.endTime - startTime) / maxUpdateCount; step > 1 && len(n.flows) >= minBatchedFlowCount {
+		time = (time + step - 1) / step * step
+	}
 	if time >= n.dueAt {
 		return
 	}

@@ -26,7 +26,7 @@ const (
 	// plus marginSupplyFactor times the time that the whole fleet needs for its work. That matters on few cells.
 	marginSlackPercent = 50
 	marginPathPercent  = 10
-	marginSupplyFactor = 8
+	marginSupplyFactor = 3
 	// A pipeline without any slack may wait for the time to its deadline over overstatedWaitDivisor.
 	overstatedWaitDivisor = 4
 	// One that is late without competitors is reviewed again after its wait over lateReviewDivisor.
