@@ -69,6 +69,7 @@ that the code had when they were written. Packages are below `internal/`, except
 | Link plans, estimated contacts and holders out of contact | [link-plans](link-plans.md) | `planner/liveness`, `planner/replication`, `scenario` | Current |
 | Which copies go to ground cells | [ground-cells](ground-cells.md) | `planner/replication`, `agent` | Current |
 | The link targets on real processes | [link-measurements](link-measurements.md) | `planner`, `agent`, `consensus` | Current |
+| Publications after a gap | [publications-after-gaps](publications-after-gaps.md) | `cluster/publication` | Current |
 | The leader's region | [leader-region](leader-region.md) | `server`, `consensus` | Current |
 | Starting and saving jobs out of contact | [dispatch](dispatch.md) | `planner/gaps`, `agent/core` | Current |
 | Pipeline stages out of contact | [stages-on-board](stages-on-board.md) | `ledger`, `planner`, `agent/core` | Current |
@@ -170,6 +171,7 @@ These describe the commits that they name.
 | The audit of the mechanisms after 0.1.0 | [audit-after-0.1.0](audit-after-0.1.0.md) |
 | The audit of gaps, leases, devices and pipelines | [audit-out-of-contact](audit-out-of-contact.md) |
 | The reported losses, run again before 0.3.0 | [reproductions-before-0.3.0](reproductions-before-0.3.0.md) |
+| The reported losses, run again on 0.3.0 | [reproductions-after-0.3.0](reproductions-after-0.3.0.md) |
 | The audit of 0.3.0 | [audit-of-0.3.0](audit-of-0.3.0.md) |
 | Wide runs of the simulation, where features meet | [simulation-of-combined-features](simulation-of-combined-features.md) |
 | Every figure of 0.1.0 | [measurements-0.1.0](measurements-0.1.0.md) |

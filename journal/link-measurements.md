@@ -38,7 +38,7 @@ The emulator has no congestion control. So the first two rows also ran in networ
 
 Seed 1 gave 0.863 at 700 ms on 08b970b7. Another 0.016 of its bound was in 33 tasks that were unfinished at the end.
 
-**Open: a publication after a gap can take over 5 s at 700 ms.** The checker is not told of the proxy's gaps, but they do not explain every finding. In the third run, a publication that was sent about a second after a gap
+**A publication after a gap took over 5 s at 700 ms,** until it was [compressed](publications-after-gaps.md). The checker is not told of the proxy's gaps, but they do not explain every finding. In the third run, a publication that was sent about a second after a gap
 took 7.2 s, behind earlier ones. The slowest of each run took 6.4, 7.7 and 7.9 s, against 2.0 to 2.6 s on the emulated link. The first findings of that run have reservations 2 W above a falling limit. No real draw exceeded a limit.
 TCP's backoff and its reduced window are the likely cause, which was not confirmed. One publisher served all four platforms there. No test shows this, since it needs the kernel's TCP and root.
 

@@ -1,7 +1,7 @@
 // Package publication compresses telemetry for a ground link.
 //
 // After a gap, TCP resumes with a window of one segment and doubles it in each round trip, so the
-// size of a publication decides whether a cut commits within 5 s. See journal/link-measurements.md.
+// size of a publication decides whether a cut commits within 5 s. See journal/publications-after-gaps.md.
 package publication
 
 import (
