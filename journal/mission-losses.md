@@ -68,6 +68,63 @@ With a queue of 10 ms the median was 0.17 s, and the goodput 0.674. A crosslink'
 Other fixed times still do not shrink: heat is averaged over 1 s, a need is measured in 250 ms, and a first stage waits up to 1 s for its consumers. Their shares were not measured apart.
 With times divided by 50, real processes are 0.03 to 0.04 below the evaluator.
 
+## GPUs
+
+The target gives a quarter of the cells GPUs, and the generator had none. They were added, and frozen, before anything below was measured: 15 devices on every fourth cell, and one program in 20 with a device, which is a tenth of the work.
+`--without gpus` gives the earlier files byte for byte. On 3 platforms of 4 cells with 30 jobs each, the seeds 1 to 4 **fell from 0.813, 0.798, 0.811 and 0.807 to 0.724, 0.732, 0.743 and 0.698.** A trace of every task and cell showed why:
+
+| Loss, as a share of the budget | Before | After the changes below | Cause |
+| --- | --- | --- | --- |
+| Work of pipelines with a GPU stage that expired | 0.05 | 0.005 | A task with a device cannot borrow, and every freed reservation went to a borrower. First stages without a device admitted pipelines that the devices could not serve. |
+| Cells with devices drew 0.8 in contact, and others 0.97 | 0.03 | 0 | A job with a device lent nothing. |
+| Work of pipelines with a stage that was rejected at its submission | 0.015 | 0 | Its declaration missed the deadline, and its tenant had no profile. The other stages ran. |
+| Other work that does not count | 0.025 | 0.02 | Mostly stages of 150 W and more, which no single exit serves, and which reserved only just before their expiry |
+
+Each row is the mean of the seeds named, one evaluator run each. **A run varies by about 0.01 with any change of the order of events,** so smaller differences mean little. "No data" is `--without data`, which takes half the time.
+
+| Change | Files | Without | With | Verdict |
+| --- | --- | --- | --- | --- |
+| A job lends what exceeds its device's power, and a vacant device gets the freed reservations | 1, 2, 4 | 0.708 | 0.774 | Kept |
+| The second half alone, taken from the final set | 1, 2, 4; no data | 0.821 | 0.835 | |
+| A gap is overbooked for tenants without a profile, by what other tenants' first jobs used | 1, 2, 4 | Gaps draw 0.86 to 0.89 at midday | 0.92 to 0.96 | Kept. Its goodput was measured only together with the trials and the larger queue: 0.781 to 0.817 on the seeds 1 and 2. |
+| An urgent stage reserves a window | 1, 2, 4; no data | 0.826 | 0.832 | Kept. It is worth more in [`pipelines`](pipeline-admission.md#windows-for-urgent-stages). |
+| That, with trials for the stages of new tenants, a new plan for any expired stage, and no device window in a gap | The same | 0.783 | 0.815 | Kept; the last three were not measured apart |
+| A new pipeline is rejected while an urgent stage that would precede it waits for a device | The same | 0.815 | 0.832 | Kept. The windows kept rose from 0.91 to 0.97 on seed 4. |
+| A stage is urgent after 20% of its slack, not 40% | The same | 0.832 | 0.834 | 25% was kept, for `pipelines` |
+| Leases are dispatched for 30% beyond the gap's end | 1, 2 | 0.781 | 0.777 | Dropped |
+| A gap expects 100% of the predicted time, not 125% | 1, 2, 4; no data | 0.835 | 0.821 | Dropped |
+| A queue of pipelines may always hold a quarter of the supply, for the end of the overload | 1, 4; no data | 0.775 | 0.776 | Dropped |
+| An urgent stage counts as within its share up to 25% of the fleet, not 5% | 4; no data | 0.756 | 0.764 | Dropped: within the noise, and less fair |
+| All that was kept | 1 to 4 | 0.716 | 0.827 | |
+
+A trial for every task of a new tenant gained as much as one for stages, but would accept a single task that plainly cannot meet its deadline.
+
+**What remains,** of a bound of 0.99, in the files without data:
+
+| Loss | Share | Cause |
+| --- | --- | --- |
+| The last four hours | 0.06 | The generator omits what could not finish, so 0.6 and 0.15 of the budget arrive in them. The bound ignores dependencies. |
+| The first six hours, on the platforms with contacts | 0.03 | The first gap begins before any backlog or profile exists. |
+| The first two hours elsewhere | 0.015 | Only first stages are ready. |
+| Free or reserved in between | 0.04 | Platforms in contact draw 0.96 to 0.97, and the others 0.90 to 0.96. A new job needs its declared power to be spare. |
+| Work that does not count | 0.03 | No cause has more than 0.004. |
+
+No job with a device starts in a gap, so a third of the devices are mostly idle. That costs GPU work, but little goodput while other work waits.
+
+## The evaluator's speed
+
+A day of 12 cells with 30 jobs each took 190 s of CPU time. **Wrong guess:** the reconciliation of leases was taken for the main cost, and had 14%. The agent core had 45%.
+
+| Change | Gain |
+| --- | --- |
+| The model of a push polled its receiver every 10 ms, and advanced the sender each time | With the next two, 190 s to about 120 s |
+| Shedding computes each job's key once, and a report that changes no replica copies no record | Shedding fell from 16% to 5% |
+| A checkpoint that changes no load skips the reconciliation | Such reports fell from 6.1% to 5.7% of a shorter run, so it gains little |
+| A synthetic job without power polled for its first 250 ms of work | 86 s to 45 s without data. Real agents polled too. |
+| Links are divided with a heap, and from 200 flows on at most 400,000 times a run | The network had 57% of a run on 640 cells; the heap alone left 48% |
+
+The profile is now flat: the planner has half, and the reconciliation half of that. The cost grows with the cells, and with the square of the jobs on each.
+
 ## The bound
 
 The [bound with contacts](../docs/scenarios.md#the-bound-with-contacts) delays each task to its first contact, and limits a platform in a gap to the tasks that had arrived. On 100 small instances it is

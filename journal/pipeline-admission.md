@@ -63,6 +63,27 @@ declarations are three times too high at the median, and rejecting it would brea
 In the mission with false run times, 4.7% of the work was still wasted. A later stage that declared 664 minutes, and needed 49, fitted a deadline of 743 and so kept its declaration. It expired after 79 minutes, while its producer ran.
 An expired stage that is blocked, or continues a pipeline, is now planned again from its tenant's present profiles. Goodput rose from 0.836 to 0.871, and 1.1% is wasted.
 
+## Windows for urgent stages
+
+A stage that no single exit serves waited until just before its expiry, and only then looked for a window. An urgent stage now reserves at once, so later stages wait less, and the latest start can keep a smaller margin.
+More pipelines are then still waiting when the overload ends. The figures are means of four or five seeds of `pipelines` on 16 cells, and of six on 2 cells.
+
+| Change, each on top of the last that was kept | 16 cells | At 2.5 times the budget, one seed | 2 cells |
+| --- | --- | --- | --- |
+| None | 0.886 | 0.892 | 0.848 |
+| An urgent stage reserves | 0.890 | | |
+| It is urgent after 20% of its slack, not 40% (25% was kept) | 0.892 | | |
+| The margin is 25% of the critical path; 10%; nothing | 0.896; 0.899; 0.893 | 0.922 with 10% | 0.818 with 10% |
+| Plus 1, 3 (kept) or 10 times the time that the fleet needs for the pipeline's work | 0.898 with 1 and 10 | | 0.821; 0.841; 0.845 |
+
+With a factor of 8, a burst with one deadline on 2 cells finished 9 pipelines where 16 fit. These gained nothing: admitting 150% of a queue's measured rate, counting the whole supply, ranking a stage by 60% of its slack, and refusing a window that follows its pipeline's latest start.
+
+**The price** is that batch pipelines which have begun hold windows against standard ones which have not. The standard work that finishes fell from 0.93 to 0.92 on 16 cells, and from 0.86 to about 0.80 on 2.
+
+The same work found that the consumers of a small first stage lost their edges when it ended, so each looked like a pipeline that had begun. A review now remembers the members of a provisional pipeline.
+
+Of the 0.10 that remains, 0.07 lies in the last sixth of the run, in which 0.8 and then 0.16 of the budget arrive, and 0.02 in the first twelfth. In between the fleet draws 0.98.
+
 ## State
 
 Only three marks are in the ledger: begun, provisional and abandoned. A review finds a pipeline by a search of the dependency graph, bounded at 2,048 stages. An earlier draft merged sets as
