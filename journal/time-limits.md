@@ -58,7 +58,11 @@ without a prediction, so that price is too high. The attempt did find a bug: a s
 The simulation let any restart of an agent discard a job that had ended. It now does so only if the disk lacks that job's saved exit. That found a bug in pipeline seed 6100386: the ledger adopted a partner's claim of a result,
 and the partner restarted before it saw that. Its registration named only the dispatched instance, so the adopted one was fenced, and a job that had succeeded was rejected. It now names both. That was 5 of the first 1,800 seeds from 6,100,000.
 
-The rule spares the late registration of a process that has died since, which cannot know of a later result (seeds 6101766, 6111149 and 6111237). That is the new issue `late-registration-restarts-jobs`.
-To refuse such a registration, an agent would have to store its earlier boot IDs and send them. IDs ordered by the wall clock need no field, but would delay an agent whose clock was set back, and the first one after an upgrade. Neither was built.
+It also found that a gap can deliver the registration of a dead process after its successor's, which restarted the successor's jobs (seeds 6101766, 6111149 and 6111237). The rule spared that case until it was fixed.
+
+| Option | Result |
+| --- | --- |
+| The agent stores its earlier boot IDs, and sends them | Not built. It needs a stored field, and a sync before each registration. |
+| A boot ID is the process's start time, and a lower one is refused while the cell is responsive | Chosen. An agent whose clock was set back waits 3 s. An upgrade stops every agent, so the random IDs of earlier releases delay none. A leader that has had no heartbeat of the successor yet still accepts the late registration. |
 
 In seed 6100678 the checker was wrong. A pause delayed the first response of a session, which set the simulated agent's clock 8 s back between its decision to start a job and the start. The true time was after the earliest start.

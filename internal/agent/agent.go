@@ -203,7 +203,7 @@ func Run(ctx context.Context, config Config) error {
 
 func (a *agent) describeProcess(diskID uint64) (*ledgerpb.Agent, error) {
 	record := &ledgerpb.Agent{
-		Address: a.TransferAddress, DiskId: diskID, BootId: rand.Uint64(), Labels: ledger.ToLabels(a.Labels), Devices: a.Devices, IsGround: a.IsGround,
+		Address: a.TransferAddress, DiskId: diskID, BootId: uint64(time.Now().UnixNano()), Labels: ledger.ToLabels(a.Labels), Devices: a.Devices, IsGround: a.IsGround,
 		StorageBytes: a.StorageBytes, MemoryBytes: a.MemoryBytes, ExecUnavailable: core.SanitizeMessage(a.ExecUnavailable),
 		Engine: a.Engine, EngineUnavailable: core.SanitizeMessage(a.EngineUnavailable), Limiter: core.SanitizeMessage(a.Limiter),
 	}

@@ -1,11 +1,10 @@
 package planner
 
 import (
-	"fmt"
 	"testing"
 
-	"github.com/kobalt-orbital/umbra/internal/base/require"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/liveness"
 )
 
 func TestLateRegistrationOfADeadAgentFencesNoJob(t *testing.T) {
@@ -18,9 +17,21 @@ func TestLateRegistrationOfADeadAgentFencesNoJob(t *testing.T) {
 		Cell: "p0-c0", Platform: "p0", Agent: &pb.Agent{DiskId: 1, BootId: deadBootID, StorageBytes: 1 << 40, MemoryBytes: 1 << 30},
 	}}})
 
-	var violation error
 	if epoch := s.tasks["job"].Epoch; epoch != expectedEpoch {
-		violation = fmt.Errorf("epoch = %d, expected %d", epoch, expectedEpoch)
+		t.Errorf("epoch = %d, expected %d", epoch, expectedEpoch)
 	}
-	require.ExpectedFailure(t, "late-registration-restarts-jobs", violation)
+}
+
+func TestAgentWhoseClockWasSetBackRegistersOnceItsPredecessorIsSilent(t *testing.T) {
+	const earlierBootID, predecessorBootID = 2, 3
+	s := newTestShard(t, 1, 1)
+	s.register("p0-c0", &pb.Agent{DiskId: 1, BootId: predecessorBootID})
+	s.silentCells = map[string]bool{"p0-c0": true}
+	s.advance(liveness.UnreachableTimeout)
+
+	s.register("p0-c0", &pb.Agent{DiskId: 1, BootId: earlierBootID})
+
+	if bootID := s.state.Cell("p0-c0").Record.Agent.BootId; bootID != earlierBootID {
+		t.Errorf("boot_id = %d, expected %d", bootID, earlierBootID)
+	}
 }

@@ -42,10 +42,16 @@ type agent struct {
 	roundTrip         roundtrip.Estimator
 }
 
+// drawBootID returns the present time, with random low bits that distinguish the processes of one instant.
+func (w *fleetWorkload) drawBootID() uint64 {
+	const randomBitCount = 16
+	return uint64(w.Now())<<randomBitCount | w.Random.Uint64()>>(64-randomBitCount)
+}
+
 func startAgent(c *cell) *agent {
 	w := c.fleet
 	a := &agent{
-		cell: c, fleet: w, bootID: w.Random.Uint64(), startedAt: w.Now(), wakeAt: core.Never,
+		cell: c, fleet: w, bootID: w.drawBootID(), startedAt: w.Now(), wakeAt: core.Never,
 		jobs: map[uint64]*job{}, cancelled: map[*core.Operation]bool{},
 	}
 	config := core.Config{Name: c.name, StoredObjects: slices.Sorted(maps.Keys(c.disk.objects)), ScrubInterval: scrubInterval.Milliseconds()}

@@ -13,7 +13,7 @@ import (
 // newCheckerWithTasks returns a checker that has recorded tasks, and a copy of each for its next revision.
 func newCheckerWithTasks(tasks ...*ledgerpb.Task) (*ledgerChecker, []*ledgerpb.Task) {
 	checker := newLedgerChecker(&group{cluster: newCluster(world.New(1, nil), Counters{}, 3)}, map[string]uint32{})
-	checker.getSavedExits = func(string) (uint64, map[uint64]*ledgerpb.ExitReport) { return 0, nil }
+	checker.findDisk = func(string) *cellDisk { return &cellDisk{} }
 	var revisions []*ledgerpb.Task
 	for _, task := range tasks {
 		checker.recordTask(task)
@@ -144,10 +144,10 @@ func TestCheckerLetsOnlyARestartOfItsOwnAgentDiscardAnEndedStage(t *testing.T) {
 			}
 			checker, tasks := newCheckerWithTasks(newRunningTask(1, "producer"), old)
 			tasks[1].Status, tasks[1].Epoch = ledgerpb.Status_STATUS_PENDING, 2
-			restarted := &ledgerpb.Cell{Name: old.Cell + test.cellSuffix, Agent: &ledgerpb.Agent{BootId: 2}}
+			restarted := &ledgerpb.Cell{Name: old.Cell + test.cellSuffix, Agent: &ledgerpb.Agent{BootId: 2, Address: old.Cell}}
 			if test.isSaved {
 				exits := map[uint64]*ledgerpb.ExitReport{old.Id: {Instance: &ledgerpb.Instance{TaskId: old.Id, Epoch: old.Epoch}}}
-				checker.getSavedExits = func(string) (uint64, map[uint64]*ledgerpb.ExitReport) { return restarted.Agent.BootId, exits }
+				checker.findDisk = func(string) *cellDisk { return &cellDisk{exits: exits} }
 			}
 			checker.recordTransaction(&ledgerpb.Transaction{Tasks: tasks, Cells: []*ledgerpb.Cell{restarted}})
 

@@ -56,10 +56,7 @@ func newEmptyFleet(c *cluster, shardCount int) *fleetWorkload {
 	owners := map[string]uint32{}
 	for _, group := range c.groups {
 		shard := newLedgerChecker(group, owners)
-		shard.getSavedExits = func(cellName string) (uint64, map[uint64]*ledgerpb.ExitReport) {
-			cell := w.findCell(cellName)
-			return cell.agent.bootID, cell.disk.exits
-		}
+		shard.findDisk = func(cellName string) *cellDisk { return w.findCell(cellName).disk }
 		group.onEntry = shard.applyEntry
 		w.shards, w.leaderHints = append(w.shards, shard), append(w.leaderHints, nil)
 	}

@@ -60,7 +60,7 @@ func (c *cell) injectDuplicateAgent(time.Duration) func() {
 func (c *cell) startDuplicateAgent(diskID uint64) (stop func()) {
 	w := c.fleet
 	process, closeStream := w.StartProcess(func() {}), func() {}
-	record := &ledgerpb.Agent{Address: c.name + "-duplicate", DiskId: diskID, BootId: w.Random.Uint64(), StorageBytes: 1 << 40, MemoryBytes: 1 << 40, IsGround: c.isGround()}
+	record := &ledgerpb.Agent{Address: c.name + "-duplicate", DiskId: diskID, BootId: w.drawBootID(), StorageBytes: 1 << 40, MemoryBytes: 1 << 40, IsGround: c.isGround()}
 	process.Repeat(agentpb.HeartbeatInterval, func() {
 		leader := w.findLeader(c.shard.id)
 		closeStream()

@@ -23,8 +23,7 @@ type ledgerChecker struct {
 	sequence uint64
 	// restartedCell is the cell, if any, whose agent the last transaction has replaced.
 	restartedCell string
-	// getSavedExits returns the boot ID of the cell's last agent process, and the exits on its disk.
-	getSavedExits func(cellName string) (bootID uint64, exits map[uint64]*ledgerpb.ExitReport)
+	findDisk      func(cellName string) *cellDisk
 	time          int64
 	transactions  []*ledgerpb.Transaction
 	// owners is shared by all shards, and holds the one that decides each request ID.

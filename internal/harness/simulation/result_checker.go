@@ -35,12 +35,12 @@ func (l *ledgerChecker) checkResult(old, task *ledgerpb.Task) {
 	}
 }
 
-// hasSavedSuccess reports whether the agent that is registered for the task's cell is its present process, and has a success of the task's instance on its disk.
+// hasSavedSuccess reports whether the disk of the agent that is registered for the task's cell has a successful exit of the task's instance.
 func (l *ledgerChecker) hasSavedSuccess(task *ledgerpb.Task) bool {
-	bootID, exits := l.getSavedExits(task.Cell)
-	exit := exits[task.Id]
+	disk, agent := l.findDisk(task.Cell), l.cells[task.Cell].GetAgent()
+	exit := disk.exits[task.Id]
 	isSuccess := exit.GetInstance().GetEpoch() == task.Epoch && exit.Point == nil && exit.ExitCode == 0 && exit.Failure == "" && !exit.Interrupted
-	return isSuccess && l.cells[task.Cell].GetAgent().GetBootId() == bootID
+	return isSuccess && agent.GetDiskId() == disk.id && agent.GetAddress() == task.Cell
 }
 
 // hasLostProducer reports whether stage was dispatched behind an instance that is fenced, or has ended without success, by the end of the last transaction.

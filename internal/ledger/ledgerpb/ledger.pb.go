@@ -4276,7 +4276,7 @@ type Agent struct {
 	Address string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	// Random; chosen when the data directory is created.
 	DiskId uint64 `protobuf:"varint,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
-	// Random; chosen at each start of the process.
+	// The start time of the process, in Unix nanoseconds. It was random before release 0.4.0.
 	BootId       uint64 `protobuf:"varint,3,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	StorageBytes int64  `protobuf:"varint,4,opt,name=storage_bytes,json=storageBytes,proto3" json:"storage_bytes,omitempty"`
 	MemoryBytes  int64  `protobuf:"varint,5,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`

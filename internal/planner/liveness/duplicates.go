@@ -48,9 +48,12 @@ func (d *duplicateAgents) observeCell(name string, cell *ledgerpb.Cell) {
 // was copied instead, that predecessor returns, and is recognized by its boot_id.
 func (m *Monitor) isDuplicateAgent(now int64, cell *ledger.Cell, agent *ledgerpb.Agent) bool {
 	record := cell.Record
-	if record.Agent == nil || record.Agent.BootId == agent.GetBootId() ||
-		record.Agent.DiskId == agent.GetDiskId() && !slices.Contains(record.ReplacedBootIds, agent.GetBootId()) {
+	if record.Agent == nil || record.Agent.BootId == agent.GetBootId() {
 		return false
+	}
+	if record.Agent.DiskId == agent.GetDiskId() && !slices.Contains(record.ReplacedBootIds, agent.GetBootId()) {
+		// A gap can deliver a dead process's registration after its successor's. A successor whose clock was set back only waits for the timeout.
+		return agent.GetBootId() < record.Agent.BootId && m.isResponsive(now, cell)
 	}
 	if m.isResponsive(now, cell) {
 		return true
