@@ -15,6 +15,6 @@ A gap at the recovery itself would discard the platforms and slots of healthy sh
 
 **Cost.** That first change is `unavailable` while a shard is down. Each change of the directory reads one more setting.
 
-**What remains.** `recovery-ignores-late-server`, for which no fix was tried. Moves of platforms, slots and replicas that only a late server knows are lost, like any decision that the replica lacks. So is its rotation of a key that has been rotated again since.
+**What remains.** `recovery-ignores-late-server`, of which [one part has had an attempt](bug-recovery-revives-removed-server.md). Moves of platforms, slots and replicas that only a late server knows are lost, like any decision that the replica lacks. So is its rotation of a key that has been rotated again since.
 
 **Test.** `TestForcedRecoveryKeepsTheRevocationsOfBothHistories`, `TestLostSlotTableDoesNotReturnAfterTheFinishOfARecovery`, `TestShardOfTheLostHistoryReturnsAfterTheFinishOfARecovery` and `TestMergeForkedCopy`.

@@ -13,4 +13,8 @@
 **What remains.** `recovery-ignores-late-server`. Revoking a desired replica could cost its shard the quorum, so its replicas would have to move first, which was not tried.
 A late server of an earlier release replaces its copy without a merge, so it loses every revocation. No fix was tried for that either.
 
+**Failed attempt: revoke desired replicas too.** A prototype merged every revocation. In its trial the lost history had removed the server that was then recovered, which is one reason why a replica lacks changes.
+The late server refused that server's certificate, so no copy was exchanged and nothing was merged, with the prototype or without. A merge would have revoked the shard's only voter. The prototype was not kept, and was not tried with another replica.
+The trial showed a further symptom of the unchanged code: the recovered server stayed ready, but a client that had reached the late server got no answer until that server was stopped and the client was started again.
+
 **Test.** `TestMergeForkedCopyRevokesRemovedServers`. The server of `TestMergeForkedCopy` is now a replica.

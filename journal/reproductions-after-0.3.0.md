@@ -39,7 +39,7 @@ Each test ran in Chromium. "By hand" is a browser on a running cluster.
 | `simultaneous-submission-splits-array` | Fixed | `TestArrayWithASimultaneousRivalGetsAllOfItsTasksOrNone` |
 | `rotation-omits-unstarted-agent` | Fixed | `TestAuthorityRotationWaitsForAnAgentWithOfflineCredentials` |
 | `locks-on-host-files` | Fixed, but for `record-locks-on-devices` | `TestLocksOnHostFilesApplyWithinOneJob`; [the attempt](open-issues-jobs.md) |
-| The seven of restores and recoveries | Open | The [archive](continuous-backup.md) bounds the lost commits. Attempts: [last copy](bug-restore-discards-last-copy.md), [moves](bug-restore-reverts-platform-move.md), [revocations](bug-restore-revocations.md), [requeues](bug-restore-reopens-expired-dependency.md), [logs](bug-restore-expires-logs-of-unstarted-task.md), [pins](bug-restore-loses-pins.md), [late servers](bug-recovery-forks-directory.md) |
+| The seven of restores and recoveries | Open | The [archive](continuous-backup.md) bounds the lost commits. Attempts: [last copy](bug-restore-discards-last-copy.md), [moves](bug-restore-reverts-platform-move.md), [revocations](bug-restore-revocations.md), [requeues](bug-restore-reopens-expired-dependency.md), [logs](bug-restore-expires-logs-of-unstarted-task.md), [pins](bug-restore-loses-pins.md), [late servers](bug-recovery-revives-removed-server.md) |
 | `former-sole-voter` | Open | [Four options](bug-former-sole-voter-forks.md) |
 | `majority-clock-error` | Open | [Narrowed](bug-majority-clock-error.md) |
 | `power-loss-while-storing-result` | Open | [Measured and not kept](bug-crash-while-storing-result.md) |
