@@ -41,14 +41,14 @@ func (p *Planner) isWindowBlocked(now int64, task *ledgerpb.Task) bool {
 	return shortfall.IsFound()
 }
 
-// isWindowStillOccupied reports whether the task has waited for the footprint of its due window for half of the slack that this left it.
+// isWindowStillOccupied reports whether the task has waited for the footprint of its due window for half of the slack that this left it, or has it too late for that window.
 // The timeline does not show an instance that has outlasted its reservation, and has yet to report that.
 func (p *Planner) isWindowStillOccupied(now int64, task *ledgerpb.Task) bool {
-	if now+vacancyPollInterval < (task.Reservation[0].Start+lifecycle.ComputeLatestStart(task))/2 {
-		return false
+	if _, isOccupied := p.checkVacancy(now, task); isOccupied {
+		return now+vacancyPollInterval >= (task.Reservation[0].Start+lifecycle.ComputeLatestStart(task))/2
 	}
-	_, isOccupied := p.checkVacancy(now, task)
-	return isOccupied
+	_, isLate := p.checkStartTime(now, task, &p.state.Cell(task.Cell).Timeline)
+	return isLate
 }
 
 // replaceBlockedWindow gives old, if it is a critical task for whose window isBlocked holds, another reservation if it can, and reports whether it has.

@@ -286,7 +286,12 @@ func (p *Planner) amendLease(now int64, task *ledgerpb.Task) {
 		}
 		return
 	}
+	var graceProfile []timeline.Grant
+	if task.Move != nil && preemption.HasFirmLease(task) {
+		graceProfile = preemption.TruncateProfile(lifecycle.AppendGrants(nil, task.Lease.Segments, now), now+task.Spec.StopGracePeriod)
+	}
 	lifecycle.EndLease(now, task)
+	lifecycle.ReplaceProfile(now, task, graceProfile)
 	if !ledger.IsStopping(task) && mayExtendReservation(task) {
 		p.continueTask(now, task, preemption.LevelNone)
 	}

@@ -46,6 +46,8 @@ type taskHistory struct {
 	reclaimedAt time.Duration
 	// leasedEpoch is the last epoch in which it had a lease, or 0.
 	leasedEpoch uint64
+	// leaseEvictorID is the beneficiary of the eviction that its last record with a lease had, or 0. That eviction outlasts an update which ends the lease.
+	leaseEvictorID uint64
 	// evictorID is the last task that an eviction of that instance has named, or 0.
 	evictorID uint64
 	// losingRecord is its previous record during a transaction that stops or fences that instance, and shortenedEpoch is its epoch if its evictor was an urgent higher rank then.
@@ -90,7 +92,7 @@ func (c *contentionChecker) observeTask(old, task *ledgerpb.Task) {
 	}
 	history := c.histories[task.Id]
 	if task.Lease != nil {
-		history.leasedEpoch = task.Epoch
+		history.leasedEpoch, history.leaseEvictorID = task.Epoch, task.Eviction.GetBeneficiaryId()
 	}
 	if occupiesMemory(old) && task.Eviction != nil {
 		history.evictorID = task.Eviction.BeneficiaryId
@@ -166,6 +168,11 @@ func (c *contentionChecker) checkRestart(started *job) {
 			return
 		}
 	}
+	// The job may have been evicted for the extension of an earlier one.
+	if evictor := c.histories[evictorID]; evictor != nil && evictor != history && evictor.instance != nil && c.sharesBudget(evictor.instance.task, previous.task) && !slices.Contains(history.displacerIDs, evictorID) {
+		history.displacerIDs = append(history.displacerIDs, evictorID)
+		return
+	}
 	// A job that has saved for a reserved window can restart elsewhere before that window begins.
 	if evictor := c.shard.liveTasks[evictorID]; evictor.GetPhase() == ledgerpb.Phase_PHASE_RESERVED && c.sharesBudget(evictor, previous.task) {
 		// An overrun may use the rest of the time before that window too, if each further instance uses half of it.
@@ -240,22 +247,27 @@ func (c *contentionChecker) isOverrunning(instance *job) bool {
 // mayShortenSave reports whether other may outrank the job, and cannot wait for its save.
 // The checker does not compute shares, so either of two tenants' tasks, or of two critical ones, may have the higher class.
 func (c *contentionChecker) mayShortenSave(other *ledgerpb.Task, stopped *job) bool {
-	task := c.shard.liveTasks[stopped.task.Id]
-	hasLeaseRank := c.isOverrunning(stopped) || task.Lease != nil
+	task, own := c.shard.liveTasks[stopped.task.Id], c.histories[stopped.task.Id]
+	hasLeaseRank := c.isOverrunning(stopped) || task.Lease != nil || own.leasedEpoch == stopped.task.Epoch && own.leaseEvictorID == other.Id
 	if hasLeaseRank && !c.shard.hasReservation(other) && other.Move.GetTarget() != stopped.task.Cell {
 		return false
 	}
 	history := c.histories[other.Id]
-	hasStartedEarlier := history.instance != nil && (c.histories[task.Id].instance == nil || history.firstStartedAt < c.histories[task.Id].firstStartedAt)
+	hasStartedEarlier := history.instance != nil && (own.instance == nil || history.firstStartedAt < own.firstStartedAt)
 	mayOutrank := hasLeaseRank || other.Tenant != task.Tenant || isCritical(other) || other.Spec.Priority > task.Spec.Priority || other.Spec.Priority == task.Spec.Priority && hasStartedEarlier
 	end := other.Spec.Deadline
 	if windows := c.shard.cells[other.Cell].GetMaintenanceWindows(); len(windows) > 0 {
 		end = min(end, windows[0].Start)
 	}
 	// A running job that forbids suspension would lose its own work in a wait.
-	isRunning := history.instance != nil && history.instance.task.Epoch == other.Epoch && history.startedAt <= c.histories[task.Id].lostProfileAt
-	isUninterruptible := other.Spec.ForbidSuspension && (hasStartedEarlier || isRunning && other.Spec.Priority > task.Spec.Priority) && occupiesMemory(other) && c.histories[task.Id].evictorID == other.Id
-	return mayOutrank && (isUninterruptible || end-c.shard.time < other.Spec.Duration*other.Spec.Power/other.Spec.MinPower+maxSaveTime+rejectionMargin)
+	isRunning := history.instance != nil && history.instance.task.Epoch == other.Epoch && history.startedAt <= own.lostProfileAt
+	isUninterruptible := other.Spec.ForbidSuspension && (hasStartedEarlier || isRunning && other.Spec.Priority > task.Spec.Priority) && occupiesMemory(other) && own.evictorID == other.Id
+	// A restarted task repeats the extensions that it has needed.
+	work := other.Spec.Duration * other.Spec.Power
+	if other.Lease == nil {
+		work += max(0, other.ExtraWork-other.WorkDone)
+	}
+	return mayOutrank && (isUninterruptible || end-c.shard.time < work/other.Spec.MinPower+maxSaveTime+rejectionMargin)
 }
 
 func isCritical(task *ledgerpb.Task) bool {

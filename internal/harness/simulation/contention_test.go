@@ -168,6 +168,33 @@ func (f contentionFixture) stopJobBeforeItsStart(deadline int64) {
 	f.stopJobForFinishedTask(deadline)
 }
 
+// restartJobForExtension makes each of count restarts follow an eviction for one job that has started earlier.
+func (f contentionFixture) restartJobForExtension(count int) {
+	competitor := f.startCompetitor("p0-c0", 60_000)
+	for range count {
+		f.shard.recordTask(f.job.task)
+		f.requestStop(competitor.Id)
+		f.restartJob(1)
+	}
+}
+
+// stopJobForExtendedRestart stops the job for a critical task that is planned for extraTime milliseconds beyond its duration.
+func (f contentionFixture) stopJobForExtendedRestart(extraTime int64) {
+	task := f.addTask("beneficiary", "p0-c0", umbrav1.Priority_PRIORITY_CRITICAL, 60_000)
+	task.ExtraWork = task.Spec.Power * extraTime
+	f.checkSaveTime(f.job)
+}
+
+// stopFormerLease stops the job for an urgent batch window, after an update has ended its lease. That lease was evicted for the task with evictorID.
+func (f contentionFixture) stopFormerLease(evictorID uint64) {
+	f.addTask("beneficiary", "p0-c0", umbrav1.Priority_PRIORITY_BATCH, 15_000).Reservation = []*ledgerpb.Segment{{End: 15_000}}
+	f.commitRevision("job", func(task *ledgerpb.Task) {
+		task.Lease, task.Eviction = &ledgerpb.Lease{}, &ledgerpb.Eviction{BeneficiaryId: evictorID}
+	})
+	f.commitRevision("job", func(task *ledgerpb.Task) { task.Lease = nil })
+	f.checkSaveTime(f.job)
+}
+
 // restartJobAfterReclaim exhausts the job's restarts, and adds one after a competitor has ended its loan with ownerStatus.
 func (f contentionFixture) restartJobAfterReclaim(lease *ledgerpb.Lease, ownerCell string, ownerStatus ledgerpb.Status) {
 	f.restartJob(4)
@@ -239,6 +266,12 @@ func TestContentionCheckerFindsPlantedViolations(t *testing.T) {
 		"such a job only begins":           {contentionFixture.stopJobForUninterruptibleStart, "save time:"},
 		"late start, urgent evictor":       {func(f contentionFixture) { f.stopJobBeforeItsStart(15_000) }, ""},
 		"late start, evictor can wait":     {func(f contentionFixture) { f.stopJobBeforeItsStart(60_000) }, "save time:"},
+		"one more for an extension":        {func(f contentionFixture) { f.restartJobForExtension(5) }, ""},
+		"two more for an extension":        {func(f contentionFixture) { f.restartJobForExtension(6) }, "restarts:"},
+		"extensions leave no slack":        {func(f contentionFixture) { f.stopJobForExtendedRestart(40_000) }, ""},
+		"extensions leave slack":           {func(f contentionFixture) { f.stopJobForExtendedRestart(20_000) }, "save time:"},
+		"former lease, same evictor":       {func(f contentionFixture) { f.stopFormerLease(2) }, ""},
+		"former lease, another evictor":    {func(f contentionFixture) { f.stopFormerLease(0) }, "save time:"},
 		"reclaim from a lease":             {func(f contentionFixture) { f.restartJobAfterReclaim(lease, "p0-c0", started) }, ""},
 		"reclaim from a reservation":       {func(f contentionFixture) { f.restartJobAfterReclaim(nil, "p0-c0", started) }, "restarts:"},
 		"reclaim on another cell":          {func(f contentionFixture) { f.restartJobAfterReclaim(lease, "p0-c1", started) }, "restarts:"},

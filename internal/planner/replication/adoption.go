@@ -147,7 +147,7 @@ func (m *Manager) listCandidates(task *ledgerpb.Task, versions []*ledgerpb.Liste
 			}
 		case content.Epoch <= requeue.GetEpoch() && isFailure(version.Exit):
 			continue
-		case wasRetried(task, version, versions[:index]):
+		case wasRetried(task, version, versions[:index]) && !m.hasReplacedCheckpoint(task, version, versions[:index]):
 			continue
 		case isLastOfItsTask(version, versions[index+1:]):
 			final = version
@@ -199,6 +199,17 @@ func wasRetried(task *ledgerpb.Task, result *ledgerpb.ListedVersion, earlier []*
 	maxAttemptCount := cmp.Or(uint64(result.Exit.GetAttemptNumber()), uint64(task.FailedAttempts)+1+(stored.Content.Epoch-ledger.GetLastVersion(task).GetEpoch())/2)
 	hasCheckpoint := ledger.HasData(task.Checkpoint.GetContent()) || len(stored.Content.StateTree) > 0 || stored.OutputCount > stored.OutputsAheadCount
 	return result.Exit != nil && !hasCheckpoint && (isUncounted || maxAttemptCount < uint64(task.Spec.MaxAttempts)) && result.Exit.ExitedAt < lifecycle.ComputeRestartExpiry(task, nil)
+}
+
+// hasReplacedCheckpoint reports whether result has copies, and one of its holders has deleted the checkpoint that it had in the backup.
+// That cell has learned of the result's acknowledgement, although another may not have. earlier holds the versions before result.
+func (m *Manager) hasReplacedCheckpoint(task *ledgerpb.Task, result *ledgerpb.ListedVersion, earlier []*ledgerpb.ListedVersion) bool {
+	return len(result.Holders) > 1 && ledger.HasData(task.Checkpoint.GetContent()) && slices.ContainsFunc(result.Holders, func(holder *ledgerpb.Replica) bool {
+		replica := ledger.FindReplica(m.state.Object(task.Id), holder.Cell)
+		return (replica.GetVerified() || replica.GetHadCopy()) && replica.Incarnation == holder.Incarnation && !slices.ContainsFunc(earlier, func(other *ledgerpb.ListedVersion) bool {
+			return ledger.FindReplica(&ledgerpb.Object{Replicas: other.Holders}, holder.Cell) != nil
+		})
+	})
 }
 
 func haveCommonHolder(a, b *ledgerpb.ListedVersion) bool {
