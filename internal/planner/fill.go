@@ -274,8 +274,8 @@ func (p *Planner) startWaiter(now, start int64, old *ledgerpb.Task, cell *cellEn
 	if _, isBlocked := p.checkHost(old, cell); isBlocked || start > now && !p.canDispatch(now, old, cell, start) {
 		return false
 	}
-	profile = p.delayProfileForSaves(now, old, cell, demand, profile)
-	if ledger.HasAdvanceReservation(old) && (profile[0].Start > start || p.discardsLeasedWork(now, old, cell, profile)) {
+	profile, found = p.delayProfileForSaves(now, old, cell, demand, profile)
+	if !found || ledger.HasAdvanceReservation(old) && (profile[0].Start > start || p.discardsLeasedWork(now, old, cell, profile)) {
 		return false
 	}
 	task := lifecycle.CopyTask(old)

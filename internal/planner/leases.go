@@ -186,8 +186,7 @@ func (p *Planner) listQuotaExpiries(transaction *ledgerpb.Transaction, owner *te
 // isSaveDue reports whether task, which may be nil, needs its present profile for a save, if it cannot have a lease beyond that.
 // A lower quota or share does not take that profile, unless another task then uses the quota.
 func isSaveDue(now int64, task *ledgerpb.Task) bool {
-	signalAt := task.GetEviction().GetSignalAt()
-	return ledger.IsStarted(task) && (task.Move != nil || signalAt != 0 && signalAt <= now || task.Lease == nil && getStopReserve(task.Spec) > 0)
+	return ledger.IsStarted(task) && (hasSignalDue(now, task) || task.Lease == nil && getStopReserve(task.Spec) > 0)
 }
 
 // needsQuotaOfSave reports whether a lease of owner is saving its state, and the power quota lacks room for all leases beside an instance of task.
@@ -263,6 +262,9 @@ func (p *Planner) mayRenewLease(now int64, task *ledgerpb.Task) bool {
 	hasEnded := lifecycle.GetReservationEnd(task) <= now
 	if ledger.IsStopping(task) || hasEnded && task.Spec.ForbidSuspension || task.Move != nil && !mayResumeDuringMove(now, task) {
 		return false
+	}
+	if hasEnded && ledger.SavesOnStopSignal(task) && !preemption.HasUnsavedWork(task) && preemption.GetReleaseTime(task) < now+task.Spec.StopGracePeriod {
+		return false // The job could not save what it would do.
 	}
 	owner := p.getTenant(task.Tenant)
 	return owner.getPowerLimit(overrunPriority) == owner.getPowerLimit(umbrav1.Priority_PRIORITY_CRITICAL)

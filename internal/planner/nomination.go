@@ -67,7 +67,11 @@ func (p *Planner) computeReservationTime(task *ledgerpb.Task, level tier) int64 
 func (p *Planner) nominateTask(now int64, task *ledgerpb.Task, owner *tenant) nomination {
 	cause, isBlocked := p.checkPolicy(task, owner)
 	if !isBlocked {
-		return p.nominateForTarget(now, task, owner)
+		nominee := p.nominateForTarget(now, task, owner)
+		if p.evictsJobBeforeItResumes(now, task, nominee.victims) {
+			return nomination{cause: p.findBlockingCause(now, task, nominee.cell, false), start: estimate(now + minRetryDelay), quotaWait: quotaYield{retryTime: now + minRetryDelay}}
+		}
+		return nominee
 	}
 	if p.isAdmissionPaused(task) {
 		return nomination{cause: cause}
@@ -206,7 +210,10 @@ func (p *Planner) considerPreemption(s *search, rank ledgerpb.Rank, hasPrecedenc
 
 // nominateBest proposes the best placement that the search has found.
 func (s *search) nominateBest() nomination {
-	profile := s.getDelayedProfile()
+	profile, found := s.getDelayedProfile()
+	if !found {
+		return s.nominateWait(s.planner.estimateStart(s.now, lifecycle.ComputeExpiry(s.task), s.task, s.planner.getTenant(s.task.Tenant)))
+	}
 	return nomination{cell: s.best, profile: profile, cause: s.planner.findBlockingCause(s.now, s.task, s.best, isAsRequested(s.now, s.task, profile))}
 }
 

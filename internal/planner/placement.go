@@ -128,10 +128,10 @@ func (s *search) probeCell(cell *cellEntry) bool {
 // getProfile returns the profile on s.best. It is valid until the next search.
 func (s *search) getProfile() []timeline.Grant { return s.planner.scratch.best }
 
-// getDelayedProfile is getProfile, with the wait for the saves of the leases that the profile ends.
-func (s *search) getDelayedProfile() []timeline.Grant {
+// getDelayedProfile is getProfile, with the wait for the saves of the leases that the profile ends. Its results are those of delayProfileForSaves.
+func (s *search) getDelayedProfile() ([]timeline.Grant, bool) {
 	if s.planner.revocableCount == 0 {
-		return s.getProfile()
+		return s.getProfile(), true
 	}
 	demand := s.demand
 	s.planner.adaptDemand(s.now, s.task, &demand, s.best)
@@ -204,7 +204,11 @@ func (p *Planner) findFreePlacement(now int64, task *ledgerpb.Task, remainingWor
 	if search.best == nil {
 		return lifecycle.Placement{}, false
 	}
-	return lifecycle.Placement{Cell: search.best.Cell, Profile: lifecycle.ToSegments(search.getDelayedProfile())}, true
+	profile, found := search.getDelayedProfile()
+	if !found {
+		return lifecycle.Placement{}, false
+	}
+	return lifecycle.Placement{Cell: search.best.Cell, Profile: lifecycle.ToSegments(profile)}, true
 }
 
 // listPreferredCells returns the cells that hold the task's resume point, or else those that its spec prefers or that have its inputs.

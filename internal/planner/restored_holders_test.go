@@ -35,3 +35,18 @@ func TestHolderOfAnUnadoptedVersionCannotBeRetired(t *testing.T) {
 	s.execute(&pb.Command{Kind: &pb.Command_RetireCell{RetireCell: empty}})
 	expectEqual(t, "the empty cell exists", s.state.Cell(empty) != nil, false)
 }
+
+func TestRestoreKeepsAFailureWhoseAcknowledgementOnlyOneHolderHasSeen(t *testing.T) {
+	s, task := newRestoredShard(t, 2)
+	checkpoint := newStoredCheckpoint(task, 1, 1, 0)
+	s.sendInventories(checkpoint)
+	result := newStoredResult(task, s.tasks["job"].Epoch, 2, 0, &pb.StoredExit{ExitCode: 3})
+	result.Checkpoint.Content.StateTree = checkpoint.Checkpoint.Content.StateTree
+	s.restore(minute)
+
+	for index, versions := range [][]*pb.StoredVersion{{result}, {checkpoint, result}, {checkpoint, result}} {
+		s.sendInventory(restoredCells[index], &pb.InventoryReport{Versions: versions})
+	}
+
+	s.expectStatus("job", pb.Status_STATUS_FAILED)
+}

@@ -493,3 +493,57 @@ func TestNewWindowShiftsALaterOneInsteadOfShorteningASave(t *testing.T) {
 	expectEqual(t, "start in the first decision", waiter.Decision.WindowStart, s.now+s.planner.estimateSaveTime(s.tasks["job"]))
 	s.expectReservedWindow("later", true)
 }
+
+func TestTaskWithSlackDoesNotTakeTheTimeOfASaveInProgress(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("job", 100, second, hour, mayOverrun, asCrashSafeProgram, withMemory(cellMemory), onPlatform("p0"))
+	s.advanceEndless("job", 5*second)
+	s.submit("window", 100, hour, hour+9*second, withMemory(cellMemory), onPlatform("p0"))
+	s.expectSave("job")
+
+	s.submit("short", 100, 4*second, minute, withMemory(cellMemory), onPlatform("p0"))
+	s.advance(2 * second)
+
+	s.expectSave("job")
+	s.handOff("job", 5*second)
+}
+
+func TestRestartedCriticalTaskLetsTheJobWhoseQuotaItTookSave(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.setQuota(&pb.Quota{Tenant: "default", RunningPower: 1000 * watt})
+	s.submit("job", 800, 10*minute, hour, asProgram, withGracePeriod(second), withMemory(cellMemory), onPlatform("p0"))
+	s.advance(minute)
+	s.submit("critical", 800, 5*second, 2*minute, asCritical, asProgram, withMemory(cellMemory), func(spec *pb.Spec) { spec.MaxAttempts, spec.Platforms = 2, []string{"p0", "p1"} })
+	s.publish("p1-c0", 1100)
+	s.submit("other/holder", 1, hour, 2*hour, asCritical, withMemory(cellMemory), onPlatform("p1"))
+
+	s.execute(newExitCommand(s.tasks["critical"], &pb.ExitReport{ExitCode: 1}))
+
+	s.awaitSave("job", 5*second)
+}
+
+func TestUpdateLeavesASavingLeaseItsGracePeriod(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("job", 1500, second, hour, mayOverrun, withGracePeriod(5*second), withMemory(cellMemory), onPlatform("p0"))
+	s.advanceEndless("job", 5*second)
+	s.submit("window", 100, minute, hour, withMemory(cellMemory), onPlatform("p0"))
+	s.expectSave("job")
+
+	s.execute(newUpdateCommand("job", &pb.Amendment{MaxDuration: 30 * minute}))
+
+	expectEqual(t, "power of the saving job", s.sumPower("job"), 1500)
+}
+
+func TestCriticalWindowThatHasAwaitedItsPredecessorRevokesALaterOne(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.hasManualExits = true
+	end := s.submit("predecessor", 100, 5*second, hour, asCritical, asProgram, withMemory(cellMemory)).Reservation[0].End
+	s.submit("other/critical", 100, second, 8700, asCritical, withMemory(cellMemory))
+	s.submit("third/later", 100, minute, hour, asBatch, withMemory(cellMemory), startingAt(lifecycle.GetReservationEnd(s.tasks["other/critical"])))
+	s.advance(end - s.now + 700)
+
+	s.execute(newExitCommand(s.tasks["predecessor"], &pb.ExitReport{}))
+	s.advance(100)
+
+	s.expectFirstInstanceRunning("other/critical")
+}

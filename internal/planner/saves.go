@@ -70,10 +70,7 @@ func (p *Planner) delayPlanForSaves(now int64, plan *preemption.Plan, task *ledg
 		displaced = plan.ListRevisions()
 	}
 	victims := slices.DeleteFunc(p.listVictims(now, task, cell.Cell, plan.Incoming, displaced), func(victim preemption.Victim) bool {
-		// The window would hold the quota without which this job cannot resume.
-		job := victim.Task
-		return job.Tenant == task.Tenant && job.Lease == nil && preemption.FindSaveStart(now, job) == Never &&
-			job.Spec.Power+task.Spec.Power > p.getTenant(task.Tenant).getPowerLimit(umbrav1.Priority_PRIORITY_CRITICAL)
+		return p.takesQuotaOfSuspendedJob(now, task, victim.Task)
 	})
 	preemption.DelayForSaves(now, task, preemption.FindSaveEnd(p, now, task, victims), func(start int64) bool {
 		delayed := p.newCellPlan(now, cell)
@@ -111,20 +108,22 @@ func (p *Planner) discardsLeasedWork(now int64, task *ledgerpb.Task, cell *cellE
 // fitAfterSaves is fitProfile, followed by delayProfileForSaves.
 func (p *Planner) fitAfterSaves(now int64, task *ledgerpb.Task, cell *cellEntry, demand timeline.Demand) ([]timeline.Grant, bool) {
 	profile, found := p.fitProfile(now, task, cell, &demand)
-	if found {
-		profile = p.delayProfileForSaves(now, task, cell, demand, profile)
+	if !found {
+		return nil, false
 	}
-	return profile, found
+	return p.delayProfileForSaves(now, task, cell, demand, profile)
 }
 
 // delayProfileForSaves returns profile, a fit of demand on cell, or a later one that gives the leases that it ends their save time.
-func (p *Planner) delayProfileForSaves(now int64, task *ledgerpb.Task, cell *cellEntry, demand timeline.Demand, profile []timeline.Grant) []timeline.Grant {
+// It returns false if the task fits only by shortening a save that is already due, and has the slack to try again after that save.
+func (p *Planner) delayProfileForSaves(now int64, task *ledgerpb.Task, cell *cellEntry, demand timeline.Demand, profile []timeline.Grant) ([]timeline.Grant, bool) {
 	if p.revocableCount == 0 || isUninterruptibleOn(task, cell) {
-		return profile
+		return profile, true
 	}
-	saveEnd := preemption.FindSaveEnd(p, now, task, p.listVictims(now, task, cell.Cell, profile, nil))
+	victims := p.listVictims(now, task, cell.Cell, profile, nil)
+	saveEnd := preemption.FindSaveEnd(p, now, task, victims)
 	if saveEnd == 0 {
-		return profile
+		return profile, true
 	}
 	profile = slices.Clone(profile)
 	preemption.DelayForSaves(now, task, saveEnd, func(start int64) bool {
@@ -135,7 +134,38 @@ func (p *Planner) delayProfileForSaves(now int64, task *ledgerpb.Task, cell *cel
 		}
 		return isFound
 	})
-	return profile
+	dueSaveEnd := preemption.FindSaveEnd(p, now, task, slices.DeleteFunc(victims, func(victim preemption.Victim) bool { return !hasSignalDue(now, victim.Task) }))
+	return profile, profile[0].Start >= dueSaveEnd || now+preemption.ComputeMaxDelay(now, task) < dueSaveEnd
+}
+
+// hasSignalDue reports whether the instance of task, which may be nil, is saving or is about to begin.
+func hasSignalDue(now int64, task *ledgerpb.Task) bool {
+	signalAt := task.GetEviction().GetSignalAt()
+	return task.GetMove() != nil || signalAt != 0 && signalAt <= now
+}
+
+// evictsJobBeforeItResumes reports whether victims evict a job that could resume now and then handle its stop signal, but not once task holds the quota.
+// A task with the slack for that save waits until the job has resumed, and then takes the quota as from any running job.
+func (p *Planner) evictsJobBeforeItResumes(now int64, task *ledgerpb.Task, victims []*ledgerpb.Task) bool {
+	return slices.ContainsFunc(victims, func(victim *ledgerpb.Task) bool {
+		job := p.state.Task(victim.Id)
+		if !victim.Eviction.GetTakesFootprint() || !p.takesQuotaOfSuspendedJob(now, task, job) || preemption.ComputeMaxDelay(now, task) < minRetryDelay+job.Spec.StopGracePeriod {
+			return false
+		}
+		if _, isBlocked := p.checkQuota(job, p.getTenant(job.Tenant)); isBlocked {
+			return false
+		}
+		cell := p.fleet.cells.Get(job.Cell)
+		demand := p.newCellDemand(now, job, cell)
+		profile, isFound := p.getBudget(now, job, cell).Fit(&demand, nil)
+		return isFound && lifecycle.IsImmediate(now, profile[0].Start)
+	})
+}
+
+// takesQuotaOfSuspendedJob reports whether job is suspended, saves only on its stop signal, and lacks the power quota to resume beside a reservation of task.
+func (p *Planner) takesQuotaOfSuspendedJob(now int64, task, job *ledgerpb.Task) bool {
+	return job.Tenant == task.Tenant && job.Phase == ledger.PhaseActive && job.Lease == nil && ledger.SavesOnStopSignal(job) && preemption.FindSaveStart(now, job) == Never &&
+		job.Spec.Power+task.Spec.Power > p.getTenant(task.Tenant).getPowerLimit(umbrav1.Priority_PRIORITY_CRITICAL)
 }
 
 // MustSaveBeforeMove reports whether a started task saves its state and waits as a pending one, instead of moving to target.

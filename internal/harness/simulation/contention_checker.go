@@ -31,7 +31,7 @@ type contentionChecker struct {
 	histories      map[uint64]*taskHistory
 	// savedRunTimes holds the run time that each captured version includes.
 	savedRunTimes map[versionKey]time.Duration
-	// gainerIDs lists the tasks that had no reservation before the present transaction, and have one in it.
+	// gainerIDs lists the tasks that had no reservation before the present transaction, and have one in it, or that begin to move to another cell.
 	gainerIDs []uint64
 }
 
@@ -97,7 +97,7 @@ func (c *contentionChecker) observeTask(old, task *ledgerpb.Task) {
 	if occupiesMemory(old) && task.Eviction != nil {
 		history.evictorID = task.Eviction.BeneficiaryId
 	}
-	if !c.shard.hasReservation(old) && c.shard.hasReservation(task) {
+	if !c.shard.hasReservation(old) && c.shard.hasReservation(task) || old.GetMove() == nil && task.Move.GetTarget() != "" {
 		c.gainerIDs = append(c.gainerIDs, task.Id)
 	}
 	if occupiesMemory(old) && getStop(old) == nil && (getStop(task) != nil || task.Epoch != old.Epoch) {

@@ -105,12 +105,16 @@ func FindSaveEnd(link Link, now int64, task *ledgerpb.Task, victims []Victim) (s
 	return saveEnd
 }
 
-// DelayForSaves calls fitFrom with ever earlier starts of task until it returns true, and reports whether it has. The first
-// is saveEnd, or the last start that leaves the task ReservedSlack, or half of its slack if that is less. So saves delay a task, but never exclude it.
-func DelayForSaves(now int64, task *ledgerpb.Task, saveEnd int64, fitFrom func(start int64) bool) bool {
+// ComputeMaxDelay returns for how many milliseconds task may wait for saves. It keeps ReservedSlack, or half of its slack if that is less.
+func ComputeMaxDelay(now int64, task *ledgerpb.Task) int64 {
 	slack := min(lifecycle.ComputeLatestHandoff(now, task), task.Spec.Deadline-lifecycle.RejectionMargin) - now
-	delay := saveEnd - now
-	maxDelay := slack - min(ReservedSlack, slack/2)
+	return slack - min(ReservedSlack, slack/2)
+}
+
+// DelayForSaves calls fitFrom with ever earlier starts of task until it returns true, and reports whether it has. The first
+// is saveEnd, or the last start within ComputeMaxDelay.
+func DelayForSaves(now int64, task *ledgerpb.Task, saveEnd int64, fitFrom func(start int64) bool) bool {
+	delay, maxDelay := saveEnd-now, ComputeMaxDelay(now, task)
 	if maxDelay < min(delay, MinSaveDelay) {
 		return false
 	}
@@ -164,6 +168,11 @@ func getFenceTime(task *ledgerpb.Task) int64 {
 		return min(lifecycle.GetReservationEnd(task), GetReleaseTime(task))
 	}
 	return GetReleaseTime(task)
+}
+
+// HasUnsavedWork reports whether the job of task, which is suspended, has run since its resume point.
+func HasUnsavedWork(task *ledgerpb.Task) bool {
+	return task.WorkDone > ledger.GetResumePoint(task).GetWorkDone()
 }
 
 // HasJustResumed reports whether the task's job has run for less than minInitialRun since its resume point.

@@ -19,7 +19,7 @@ type shortSave struct {
 	footprint, power timeline.Grant
 }
 
-// listShortSaves returns the saves for which the allotment leaves less than they need, and less than they have in state.
+// listShortSaves returns the saves for which the allotment leaves less than they need, if it differs in that from state.
 func (r *reconciliation) listShortSaves(state *ledger.State, link Link) (saves []shortSave) {
 	var stateBytes int64
 	for _, o := range r.occupants {
@@ -39,15 +39,18 @@ func (r *reconciliation) listShortSaves(state *ledger.State, link Link) (saves [
 			continue
 		}
 		save := shortSave{occupant: o}
-		if o.releaseAt < GetReleaseTime(old) {
-			end := min(start+ComputeSaveTime(link, task, stateBytes), GetReleaseTime(old), task.Spec.Deadline)
+		// A renewal gains anything at the cost of a reservation only for a suspended job whose eviction would discard work.
+		needsResumption := lifecycle.GetReservationEnd(old) <= r.now && lifecycle.GetReservationEnd(task) > r.now && o.releaseAt != timeline.Forever && HasUnsavedWork(old)
+		if o.releaseAt != GetReleaseTime(old) || needsResumption {
+			end := min(start+ComputeSaveTime(link, task, stateBytes), task.Spec.Deadline)
+			if old.Move != nil && task.Move != nil {
+				end = min(end, GetReleaseTime(old)) // A signal cannot be undone.
+			}
 			save.footprint = timeline.Grant{Start: max(r.now, o.releaseAt), End: end, Load: ledger.GetInstanceFootprint(task.Spec)}
 		}
 		if task.Lease != nil && ledger.SavesOnStopSignal(task) {
 			demand := timeline.Demand{Load: lifecycle.GetLoad(task.Spec)}
 			end := min(start+task.Spec.StopGracePeriod, lifecycle.GetReservationEnd(task), task.Lease.ExpiresAt)
-			// A renewal gains power at the cost of a reservation only for a suspended job whose eviction would discard work.
-			needsResumption := lifecycle.GetReservationEnd(old) <= r.now && o.releaseAt != timeline.Forever && old.WorkDone > ledger.GetResumePoint(old).GetWorkDone()
 			if old.Lease != nil && !ledger.IsBorrowing(old) && !needsResumption {
 				end = min(end, lifecycle.GetReservationEnd(old))
 			}

@@ -74,8 +74,11 @@ func findTask(tasks []*ledgerpb.Task, id uint64) *ledgerpb.Task {
 	return nil
 }
 
-// canShift reports whether the task has a window, or a profile whose job loses nothing by a suspension.
+// canShift reports whether the task has a window, or a profile whose job loses nothing by a suspension, and whether half of its slack is worth a wait.
 func canShift(now int64, task *ledgerpb.Task) bool {
+	if computeSlack(task)/2 < MinSaveDelay {
+		return false
+	}
 	if ledger.HasAdvanceReservation(task) {
 		return true
 	}
