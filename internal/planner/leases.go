@@ -294,7 +294,7 @@ func (p *Planner) amendLease(now int64, task *ledgerpb.Task) {
 	}
 	lifecycle.EndLease(now, task)
 	lifecycle.ReplaceProfile(now, task, graceProfile)
-	if !ledger.IsStopping(task) && mayExtendReservation(task) {
+	if len(graceProfile) == 0 && !ledger.IsStopping(task) && mayExtendReservation(task) {
 		p.continueTask(now, task, preemption.LevelNone)
 	}
 }

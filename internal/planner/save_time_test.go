@@ -501,7 +501,7 @@ func TestTaskWithSlackDoesNotTakeTheTimeOfASaveInProgress(t *testing.T) {
 	s.submit("window", 100, hour, hour+9*second, withMemory(cellMemory), onPlatform("p0"))
 	s.expectSave("job")
 
-	s.submit("short", 100, 4*second, minute, withMemory(cellMemory), onPlatform("p0"))
+	s.submit("short", 100, s.tasks["window"].Reservation[0].Start-s.now-150, minute, withMemory(cellMemory), onPlatform("p0"))
 	s.advance(2 * second)
 
 	s.expectSave("job")
@@ -531,7 +531,7 @@ func TestUpdateLeavesASavingLeaseItsGracePeriod(t *testing.T) {
 
 	s.execute(newUpdateCommand("job", &pb.Amendment{MaxDuration: 30 * minute}))
 
-	expectEqual(t, "power of the saving job", s.sumPower("job"), 1500)
+	expectEqual(t, "end of the job's power", lifecycle.GetReservationEnd(s.tasks["job"]), s.now+5*second)
 }
 
 func TestCriticalWindowThatHasAwaitedItsPredecessorRevokesALaterOne(t *testing.T) {
