@@ -101,11 +101,20 @@ func (p *Planner) suspendForQuota(now int64, task *ledgerpb.Task) *ledgerpb.Resu
 		task.ExtraWork = max(extraWork, min(extraWork+spec.Power*spec.StopGracePeriod, spec.Power*(spec.MaxDuration-spec.Duration)))
 		if _, isContinued := p.continueTask(now, task, preemption.LevelNone); !isContinued {
 			task.ExtraWork = extraWork
+			if ledger.SavesOnStopSignal(task) {
+				// It has already lost its power, and a fence would discard its work, so it waits on its cell.
+				lifecycle.ReplaceProfile(now, task, nil)
+				preemption.DeferOrStop(now, task, preemption.Claim{Cause: preemption.CauseQuota, Report: newEnergyCause(task)})
+			}
 		}
 	}
 	result := p.committer.CommitResult(p.committer.NewTransaction(now, task), commit.EmptyResult)
 	if holder := p.state.Task(task.Id); holdsReservation(holder) {
-		p.takeQuota(now, []*ledgerpb.Task{holder}, Never, lifecycle.NewCause(umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED, umbrav1.Resource_RESOURCE_ENERGY, 1000*ledger.GetQuotaDemand(holder)[ledger.QuotaWork], 0))
+		p.takeQuota(now, []*ledgerpb.Task{holder}, Never, newEnergyCause(holder))
 	}
 	return result
+}
+
+func newEnergyCause(task *ledgerpb.Task) lifecycle.Cause {
+	return lifecycle.NewCause(umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED, umbrav1.Resource_RESOURCE_ENERGY, 1000*ledger.GetQuotaDemand(task)[ledger.QuotaWork], 0)
 }

@@ -129,7 +129,7 @@ func (f *fill) appendCursors(cursors []queueCursor, queues *waitQueues, row int,
 	return cursors
 }
 
-// fillFromRow merges the queues of one row by score. It returns false if it has stopped at maxChangesPerPass.
+// fillFromRow merges the queues of one row by score. It returns false if it has stopped early, and needs another pass.
 func (f *fill) fillFromRow(row int) bool {
 	p := f.planner
 	cursors := f.appendCursors(p.scratch.cursors[:0], &f.cell.platform.queues, row, f.pinnedSizes)
@@ -160,6 +160,8 @@ func (f *fill) fillFromRow(row int) bool {
 		if f.isWithinFreeLoad(w) && !f.offerLoad(w) {
 			cursor.missCount++
 			f.missCount++
+		} else if slices.ContainsFunc(cursors, func(other queueCursor) bool { return other.waiter != nil && other.waiter.tier == tierUnqueued }) {
+			return false // The start has postponed the window of another waiter, which has left its queue.
 		}
 		if !f.seekFittingWaiter(cursor) {
 			cursors = slices.Delete(cursors, first, first+1)

@@ -547,3 +547,33 @@ func TestCriticalWindowThatHasAwaitedItsPredecessorRevokesALaterOne(t *testing.T
 
 	s.expectFirstInstanceRunning("other/critical")
 }
+
+func TestJobWithoutPowerForItsStopSignalAwaitsEnergyQuotaOnItsCell(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.hasManualExits = true
+	s.submit("other/window", 1500, minute, 71*second, asCritical, withoutSuspension, onPlatform("p0"), startingAt(s.now+10300))
+	job := s.submit("job", 1500, 10*second, hour, asProgram, withLongMaxDuration, withoutSuspension, withGracePeriod(2*second), onPlatform("p0"))
+	s.submit("holder", 100, hour, 2*hour, onPlatform("p1"))
+	s.setQuota(&pb.Quota{Tenant: "default", ReservedWork: 1800 * watt * second / 1000})
+	s.advance(11 * second)
+
+	s.execute(s.newProgressCommand(job, ledger.ComputeTotalWork(job)))
+
+	expectEqual(t, "phase", s.tasks["job"].Phase, ledger.PhaseActive)
+	expectEqual(t, "epoch", s.tasks["job"].Epoch, 1)
+}
+
+func TestFillSurvivesThePostponementOfAQueuedWindow(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("job", 100, second, hour, mayOverrun, asCrashSafeProgram, withMemory(cellMemory/2), onPlatform("p0"))
+	s.advanceEndless("job", 5*second)
+	s.publish("p0-c0", 400)
+	s.submit("first", 600, minute, 2*minute, asBatch, withMemory(cellMemory/2), onPlatform("p0"))
+	s.publish("p0-c0", 400, s.newStep(2*second, 1000))
+	s.submit("second", 600, minute, hour, withMemory(cellMemory/4), onPlatform("p0"))
+
+	s.publish("p0-c0", 2000)
+	s.advance(second)
+
+	s.expectFirstInstanceRunning("job")
+}
