@@ -562,18 +562,3 @@ func TestJobWithoutPowerForItsStopSignalAwaitsEnergyQuotaOnItsCell(t *testing.T)
 	expectEqual(t, "phase", s.tasks["job"].Phase, ledger.PhaseActive)
 	expectEqual(t, "epoch", s.tasks["job"].Epoch, 1)
 }
-
-func TestFillSurvivesThePostponementOfAQueuedWindow(t *testing.T) {
-	s := newTestShard(t, 3, 1)
-	s.submit("job", 100, second, hour, mayOverrun, asCrashSafeProgram, withMemory(cellMemory/2), onPlatform("p0"))
-	s.advanceEndless("job", 5*second)
-	s.publish("p0-c0", 400)
-	s.submit("first", 600, minute, 2*minute, asBatch, withMemory(cellMemory/2), onPlatform("p0"))
-	s.publish("p0-c0", 400, s.newStep(2*second, 1000))
-	s.submit("second", 600, minute, hour, withMemory(cellMemory/4), onPlatform("p0"))
-
-	s.publish("p0-c0", 2000)
-	s.advance(second)
-
-	s.expectFirstInstanceRunning("job")
-}

@@ -21,9 +21,11 @@ const (
 type contentionWorkload struct {
 	*fleetWorkload
 	checker *contentionChecker
+	// stressesSaves selects WorkloadSaves.
+	stressesSaves bool
 }
 
-func newContentionWorkload(c *cluster) *contentionWorkload {
+func newContentionWorkload(c *cluster, stressesSaves bool) *contentionWorkload {
 	c.network.Latency, c.syncLatency = min(c.network.Latency, 10*time.Millisecond), min(c.syncLatency, 3*time.Millisecond)
 	fleet := newEmptyFleet(c, 1)
 	fleet.operationLatency, fleet.programEventDivisor = min(fleet.operationLatency, 50*time.Millisecond), 10
@@ -33,7 +35,7 @@ func newContentionWorkload(c *cluster) *contentionWorkload {
 		fleet.addCell(fleet.shards[0], fmt.Sprint("p", index%platformCount), index/platformCount)
 	}
 	fleet.addView(0, fleet.drawHomes(), nil)
-	w := &contentionWorkload{fleetWorkload: fleet, checker: newContentionChecker(fleet.shards[0], len(fleet.tenants))}
+	w := &contentionWorkload{fleetWorkload: fleet, checker: newContentionChecker(fleet.shards[0], len(fleet.tenants)), stressesSaves: stressesSaves}
 	fleet.shards[0].contention = w.checker
 	return w
 }
@@ -41,7 +43,11 @@ func newContentionWorkload(c *cluster) *contentionWorkload {
 func (w *contentionWorkload) startLoad() []fault {
 	w.startCells()
 	criticalPercent := world.DrawOne(w.World, 10, 30)
-	for range world.DrawOne(w.World, 12, 25, 45) {
+	taskCounts, faultCounts := []int{12, 25, 45}, []int{0, 0, 1, 3}
+	if w.stressesSaves {
+		taskCounts, faultCounts = []int{25, 35, 45}, []int{0, 0, 0, 1}
+	}
+	for range world.DrawOne(w.World, taskCounts...) {
 		r := w.addRequest()
 		w.scheduleDuringLoad(1, func() {
 			r.spec = w.drawContendingSpec(criticalPercent)
@@ -61,7 +67,7 @@ func (w *contentionWorkload) startLoad() []fault {
 	if w.DrawPercent(15) {
 		w.scheduleDuringLoad(1, w.backUpAndRestore)
 	} else {
-		w.scheduleDuringLoad(world.DrawOne(w.World, 0, 0, 1, 3), w.injectFault)
+		w.scheduleDuringLoad(world.DrawOne(w.World, faultCounts...), w.injectFault)
 	}
 	w.StartProcess(func() {}).Repeat(500*time.Millisecond, w.checkDeadlines)
 	return nil
@@ -99,12 +105,19 @@ func (w *contentionWorkload) drawContendingSpec(criticalPercent int) *ledgerpb.S
 		start = start.Add(w.DrawDuration(time.Second, 20*time.Second))
 		spec.EarliestStart = start.UnixMilli()
 	}
-	spec.Deadline = start.Add(duration + w.DrawDuration(time.Second, world.DrawOne(w.World, 8*time.Second, 30*time.Second, 70*time.Second))).UnixMilli()
+	maxSlacks := []time.Duration{8 * time.Second, 30 * time.Second, 70 * time.Second}
+	if w.stressesSaves {
+		maxSlacks = []time.Duration{30 * time.Second, 70 * time.Second, 70 * time.Second}
+	}
+	spec.Deadline = start.Add(duration + w.DrawDuration(time.Second, world.DrawOne(w.World, maxSlacks...))).UnixMilli()
 	if w.DrawPercent(20) {
 		spec.Platforms = []string{world.DrawOne(w.World, w.cells...).platform}
 	}
-	if w.DrawPercent(80) {
+	if w.stressesSaves || w.DrawPercent(80) {
 		w.addProgram(spec)
+	}
+	if w.stressesSaves && w.DrawPercent(60) {
+		spec.CheckpointMode, spec.StopSignal, spec.StopGracePeriod = umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT, "SIGTERM", 2_000
 	}
 	return spec
 }

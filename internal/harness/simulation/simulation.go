@@ -36,6 +36,8 @@ const (
 	WorkloadPipelines Workload = "pipelines"
 	// WorkloadContention overloads a few cells, with quotas, maintenance and restores, and with few faults.
 	WorkloadContention Workload = "contention"
+	// WorkloadSaves is WorkloadContention with more tasks and more slack, and with mostly programs that save only on their stop signal.
+	WorkloadSaves Workload = "saves"
 )
 
 // Counters counts what happened in a run, by name. They show that the faults bite
@@ -97,8 +99,8 @@ func Run(kind Workload, seed uint64, trace io.Writer) (result Result) {
 		cluster.workload = fleet
 		faultDuration = fleetFaultDuration
 		recoveryTimeout = 90 * time.Second
-	case WorkloadContention:
-		cluster.workload = newContentionWorkload(cluster)
+	case WorkloadContention, WorkloadSaves:
+		cluster.workload = newContentionWorkload(cluster, kind == WorkloadSaves)
 		faultDuration = contentionLoadDuration
 		recoveryTimeout = 3 * time.Minute
 	default:
@@ -107,7 +109,7 @@ func Run(kind Workload, seed uint64, trace io.Writer) (result Result) {
 	cluster.start()
 	injector := &injector{cluster: cluster}
 	// The contention workload injects its few faults itself.
-	if faults := cluster.workload.startLoad(); kind != WorkloadContention {
+	if faults := cluster.workload.startLoad(); kind != WorkloadContention && kind != WorkloadSaves {
 		injector = startInjector(cluster, faults)
 	}
 	w.RunUntil(faultDuration, nil)

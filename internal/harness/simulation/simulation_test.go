@@ -128,6 +128,10 @@ func TestContentionWorkload(t *testing.T) {
 		"restores finished", "tasks requeued", "tasks: STATUS_CANCELLED", "restarts checked", "saves checked", "critical rejections checked", "grants to borrowers", "lent power reclaimed")
 }
 
+func TestSaveWorkload(t *testing.T) {
+	requireCoverage(t, runSeeds(t, WorkloadSaves, 10), "evictions", "stop signals", "saves checked")
+}
+
 func TestSeedReplaysExactly(t *testing.T) {
 	for _, workload := range []Workload{WorkloadLog, WorkloadRecovery, WorkloadFleet, WorkloadEviction, WorkloadContention} {
 		fingerprints := map[uint64]bool{}
