@@ -97,7 +97,7 @@ Each row is the mean of the seeds named, one evaluator run each. **A run varies 
 | An urgent stage counts as within its share up to 25% of the fleet, not 5% | 4; no data | 0.756 | 0.764 | Dropped: within the noise, and less fair |
 | All that was kept | 1 to 4 | 0.716 | 0.827 | |
 
-A trial for every task of a new tenant gained as much as one for stages, but would accept a single task that plainly cannot meet its deadline.
+Trials were first tried for every task of a new tenant, which would accept a single task that plainly cannot meet its deadline. Only tasks with a group get them.
 
 **What remains,** of a bound of 0.99, in the files without data:
 
@@ -117,9 +117,9 @@ A day of 12 cells with 30 jobs each took 190 s of CPU time. **Wrong guess:** the
 
 | Change | Gain |
 | --- | --- |
-| The model of a push polled its receiver every 10 ms, and advanced the sender each time | With the next two, 190 s to about 120 s |
-| Shedding computes each job's key once, and a report that changes no replica copies no record | Shedding fell from 16% to 5% |
-| A checkpoint that changes no load skips the reconciliation | Such reports fell from 6.1% to 5.7% of a shorter run, so it gains little |
+| The model of a push polled its receiver every 10 ms, and advanced the sender each time | With the next two rows, 190 s to about 120 s |
+| Shedding computes each job's key once, and a report that changes no replica copies no record | Shedding had 16%, and afterwards 5% of a shorter file |
+| A checkpoint that changes no load skips the reconciliation (**withdrawn**) | At most 8% of the time. Goodput was 0.005 to 0.013 lower on each of four seeds. Switched alone, it gave 0.824 and 0.834 against 0.835 and 0.837. The cause was not traced. |
 | A synthetic job without power polled for its first 250 ms of work | 86 s to 45 s without data. Real agents polled too. |
 | Links are divided with a heap, and from 200 flows on at most 400,000 times a run | The network had 57% of a run on 640 cells; the heap alone left 48% |
 

@@ -33,9 +33,6 @@ func (p *Planner) reconcileTransaction(transaction *ledgerpb.Transaction) {
 		addCell(cell.Name, false)
 	}
 	for _, task := range transaction.Tasks {
-		if p.revocableCount > 0 && preemption.KeepsAllotment(p.state.Task(task.Id), task) {
-			continue
-		}
 		addCell(task.Cell, task.Eviction != nil || task.Lease != nil)
 		if p.revocableCount == 0 {
 			continue
