@@ -86,12 +86,49 @@ Goodput in `umbra scenario evaluate --no-greedy`, on the same files, generated b
 | `wave` | 0.961, 0.955, 0.954 | 0.959, 0.959, 0.955 |
 | `stampede` | 0.952, 0.944, 0.939 | 0.950, 0.942, 0.951 |
 
+## A save as a reservation
+
+**Problem.** The rules above act where a task gets a reservation. But a claim on a lease also arises between reservations that exist: a job begins to overrun, is extended or is slowed.
+Only the first lease of an overrun postponed anything, and only one window. That was `eviction-omits-save`.
+
+| Option | Result |
+| --- | --- |
+| Delay the window at its start, if the save is still in progress | Not built. The lease's power has ended by then, and `Apply` lets no release be postponed after the signal. |
+| Postpone in the victim's next retry | Not built. The window can be due first, and a lease that is cut to nothing is fenced in the same transaction. |
+| In `ReconcileCell`, fit the conflicting window again | Passed the two tests of the issue, and three of the four seeds above. It failed wherever later windows had filled the cell. |
+| In `ReconcileCell`, place all windows and suspendable jobs again in their order, behind the save | Chosen. One that cannot move is pinned, and the others are placed again. Without a gain, it tries half of the save time. |
+
+It replaced `postponeWindowForSave` and `postponeWindow`. It does not replace the waits in the fits: an immediate start has issued its epoch before the transaction is completed.
+Nor does it replace the stop reserve, which also holds against a window without slack. So the planner grew by about 500 lines, where it was meant to shrink.
+
+The contention workload showed about one such loss in 3,000 seeds, too few to find the causes in the time at hand. `TestSaveWorkload` showed 11 failures in its first 3,000 seeds. The two found these:
+
+| Cause | Change |
+| --- | --- |
+| A window starts 100 ms early. If its predecessor had not exited yet, it evicted a lease that was planned to stay. | It awaits the vacancy. |
+| A task did not wait for a suspended job without a lease, and a critical one for none. | All wait. Others are postponed for the grace period, and the job saves at once, so the window can begin early. |
+| A job with `forbid_suspension` could not delay its extension. | It runs at a lower power during the save, if it can. |
+| A task that fitted only into the time of a save took that time. | It waits, if its slack outlasts the save. |
+| A renewed lease took the quota of a firm one. | Firm leases keep their quota, as they do their power. |
+| An overrun that the ledger noticed before the report counted as a restarted one, which postpones nothing. | Only a job that has just resumed counts. |
+| An update took the power of a saving lease, and a lack of energy quota fenced a job that had no power left. | The first keeps its grace period. The second stays suspended. |
+| An overrun restarted every 2 s: placement counted a firm lease by its need, and the allotment by its grant. | Both count the grant. A restart needs one run, with a short grace period in full. |
+| A critical window was blocked by a conflict after its start, and evicted a job for a later window (4102009, 4102136). | Only its start counts. |
+| A task outranked a peer of its own tenant, because each is ranked without its own usage (4118392). | It never does. |
+| A critical task's lease counted against the critical share, and a critical window that had awaited its predecessor was revoked for a later one. Both caused rejections. | Leases do not count, and such a window is nominated again. |
+| A plan restored the profile of an evicted job, and with it lost the eviction. The ledger refused the transaction. | An evicted job is not restored. |
+| A restore ran a failed job again, since one holder had not learned of the acknowledgement. | A holder that has deleted the earlier checkpoint proves it. |
+
+Seed 4106927 no longer failed. In 4114331 and 4101087 the check was wrong: an earlier window takes a released footprint first, and an overrun may use ever shorter leases before one window.
+The save-time check also missed several kinds of urgent evictor, such as an arriving move. Each new exemption has a planted violation beside it, except that for a move which begins in the same transaction.
+
+**Wrong steps.** The first form let every renewal of a lease count as a save, so a lease pushed the next reservation back by its grace period twice a second. Shifting the provisional reservation
+of a restarted overrun made two overruns displace each other. A fill kept cursors to windows that a start had just shifted, and panicked.
+
 ## Not done
 
-- `eviction-omits-save` remains for a job with `forbid_suspension` that needs power for its stop signal. Its stop reserve takes only free load, so a postponed job can resume right behind it.
-  Reserving the grace period with the first extension does not work: the agent reports the overrun only when that extension is used up.
-  It also remains for a window whose claim on a lease arises late. Only the first lease of an overrun postpones a window; `ReconcileCell` would have to do that for every claim.
-  A critical task does not wait for a suspended job's power. Under a quota its window would hold the quota that the job needs, so that wait was not built.
+- `stop-signal-needs-power` is what remains of `eviction-omits-save`: the cases in which no power exists for the signal. A job could borrow the quota of the window that evicts it,
+  but that window can be pulled to another cell meanwhile, and the tenant would then exceed a hard limit.
 - `preparation-exceeds-energy-quota` remains. Counting the preparation at admission would reject tasks that run today, and its staging time depends on the cell.
 - Drains and maintenance still begin their moves without an eviction record. `Move.is_evacuation` and `Decision.awaits_consumers` replace the tests of a reason code.
   The last three that controlled something now test the fact itself: a trial counts any rejection of a declaration that misses its deadline, and nomination and updates ask whether admission is paused or a quota binds.
