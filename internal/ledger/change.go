@@ -45,6 +45,9 @@ type Change struct {
 // error, the state is unchanged. Its tasks stay decoded until Compact.
 func (s *State) Apply(transaction *ledgerpb.Transaction) (*Change, error) {
 	change := s.describeChange(s.changes.New(), transaction)
+	if len(change.Tasks) > 0 {
+		s.cells.Remember(cmp.Or(change.Tasks[0].New, change.Tasks[0].Old).GetCell())
+	}
 	if err := s.checkRecords(change); err != nil {
 		return nil, err
 	}

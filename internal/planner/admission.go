@@ -67,6 +67,7 @@ func (p *Planner) submitTask(now int64, command *ledgerpb.SubmitCommand) *ledger
 	if refusal := p.arrayLocks.CheckSubmission(now, command); refusal != nil {
 		return refusal
 	}
+	p.tenants.byName.Remember(command.Tenant)
 	owner := p.getTenant(command.Tenant)
 	if refusal := p.checkLiveTasks(owner); refusal != nil {
 		return refusal

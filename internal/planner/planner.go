@@ -12,6 +12,8 @@
 package planner
 
 import (
+	"cmp"
+
 	"github.com/kobalt-orbital/umbra/internal/base/arena"
 	"github.com/kobalt-orbital/umbra/internal/base/prefetch"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
@@ -178,6 +180,7 @@ func (p *Planner) observeTask(old, task *ledgerpb.Task) {
 	if old == nil && task == nil {
 		return
 	}
+	p.fleet.cells.Remember(cmp.Or(task, old).Cell)
 	p.fleet.replaceTask(old, task)
 	p.margins.ReplaceTask(old, task)
 	p.stages.replaceTask(old, task)

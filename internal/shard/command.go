@@ -92,9 +92,10 @@ func (c *Core) runQueues() error {
 	for class := range classCount {
 		timeSlice := limitsByClass[class].timeSlice
 		switch {
-		case class == classReport && isCutInProgress && cutAge < maxCutLead, class == classLag && isCutInProgress && cutAge < maxLagDelay:
+		case class == classReport && isCutInProgress && c.shouldReportsYieldToCut(cutAge), class == classLag && isCutInProgress && cutAge < maxLagDelay:
 			continue
 		case class == classReport:
+			c.lastReportTurnTime = c.getTime()
 			c.tickPlanner()
 		case class == classTenant && cutAge < maxSharedCutAge:
 			timeSlice = max(timeSlice, turnLength/tenantShareDivisor)
@@ -104,6 +105,11 @@ func (c *Core) runQueues() error {
 		}
 	}
 	return nil
+}
+
+// shouldReportsYieldToCut reports whether the reports and the planner's own work skip their turn in a cut of cutAge milliseconds.
+func (c *Core) shouldReportsYieldToCut(cutAge int64) bool {
+	return cutAge < maxCutLead || cutAge < maxLagDelay && c.getTime()-c.lastReportTurnTime < cutTurnInterval
 }
 
 // tickPlanner leaves out every other tick while a few tenants' commands wait, so that those wait for one tick and not for two.

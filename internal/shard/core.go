@@ -110,6 +110,7 @@ type Core struct {
 	cutStartTime       int64
 	isCutSlow          bool
 	publicationTurnEnd time.Time
+	lastReportTurnTime int64
 	// firstTickTime is firstTickDelay after the replica became the leader.
 	firstTickTime int64
 	// hasJustTicked is set if the last Step ran a tick of the planner.

@@ -22,8 +22,9 @@ const (
 	maxPreparedTasks = 4096
 	// maxCutLead is how long reports and the planner's own work may wait for publications, in milliseconds.
 	maxCutLead = 300
-	// maxLagDelay is the same for classLag.
-	maxLagDelay = 3_000
+	// maxLagDelay is the same for classLag. Until then, the others get a turn only after each cutTurnInterval.
+	cutTurnInterval = 50
+	maxLagDelay     = 3_000
 	// For the first maxSharedCutAge milliseconds of a cut, the tenants' turn may last as long as that of the publications
 	// over tenantShareDivisor. A ramp, whose steps take a large shard a third of the time, then leaves no backlog of submissions.
 	maxSharedCutAge    = 1_000

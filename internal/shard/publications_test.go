@@ -163,6 +163,20 @@ func TestReportsWaitForACutForABoundedTime(t *testing.T) {
 	}
 }
 
+func TestReportsGetRareTurnsInALongCut(t *testing.T) {
+	const cellCount = 5*maxTurnCommands + 1
+	f, _ := newLeader(t, cellCount)
+	f.submit(makeFleetPublish(cellCount, 2, 1000))
+	for _, step := range []struct{ delay, expectedLength int64 }{{maxCutLead, 0}, {cutTurnInterval - 1, 1}, {1, 0}} {
+		f.enqueue(nil, &ledgerpb.Command{Kind: &ledgerpb.Command_Report{Report: &ledgerpb.Report{Cell: "p0-c0"}}})
+		f.log.now += step.delay
+		f.step()
+		if length := f.queues[classReport].length; int64(length) != step.expectedLength || f.publications.isEmpty() {
+			t.Errorf("%d reports and %d publications are queued after %d ms, expected %d and some", length, len(f.publications.byKey), step.delay, step.expectedLength)
+		}
+	}
+}
+
 func TestProgressReportWaitsForACutLongerThanOtherReports(t *testing.T) {
 	const cellCount = 3*maxTurnCommands + 1
 	f, _ := newLeader(t, cellCount)

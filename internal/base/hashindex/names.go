@@ -16,6 +16,8 @@ func HashName(name string) uint64 { return maphash.String(nameSeed, name) }
 // Names maps names to pointers. The zero Names is empty.
 type Names[V any] struct {
 	table Table[namedValue[V]]
+	// remembered is an entry of table, or zero.
+	remembered namedValue[V]
 }
 
 type namedValue[V any] struct {
@@ -26,13 +28,25 @@ type namedValue[V any] struct {
 // Count returns the number of names.
 func (n *Names[V]) Count() int { return n.table.Count() }
 
-// Get returns the value of name, or nil.
-func (n *Names[V]) Get(name string) *V {
+// Get returns the value of name, or nil. It only reads n.
+func (n *Names[V]) Get(name string) *V { return n.findEntry(name).value }
+
+// Remember makes the next calls of Get for name faster, until the next Remember.
+func (n *Names[V]) Remember(name string) {
+	if name != "" {
+		n.remembered = n.findEntry(name)
+	}
+}
+
+func (n *Names[V]) findEntry(name string) namedValue[V] {
+	if n.remembered.value != nil && n.remembered.name == name {
+		return n.remembered
+	}
 	entry := n.table.Find(HashName(name), func(entry namedValue[V]) bool { return entry.name == name })
 	if entry == nil {
-		return nil
+		return namedValue[V]{}
 	}
-	return entry.value
+	return *entry
 }
 
 // Put adds or replaces the value of name.
@@ -43,6 +57,7 @@ func (n *Names[V]) Put(name string, value *V) {
 
 // Delete removes name if it is present.
 func (n *Names[V]) Delete(name string) {
+	n.remembered = namedValue[V]{}
 	n.table.Delete(HashName(name), func(entry namedValue[V]) bool { return entry.name == name })
 }
 
