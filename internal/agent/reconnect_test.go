@@ -2,6 +2,7 @@ package agent
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -23,6 +24,17 @@ func TestTimeoutsOfAFleetAreSpreadAtTheRateThatALeaderAbsorbs(t *testing.T) {
 		if count > expectedRate*5/4 {
 			t.Errorf("%d sessions time out in the second from %v, expected about %d", count, start, expectedRate)
 		}
+	}
+}
+
+func TestLargeShardReconnectsWithinASecondOfALeadersCrash(t *testing.T) {
+	const shardCellCount = 6400
+	var delays []time.Duration
+	for range shardCellCount {
+		delays = append(delays, newTestReconnector(shardCellCount).planAttempt(attemptResult{wasConnected: true}))
+	}
+	if first, last := slices.Min(delays), slices.Max(delays); first < electionDelay || last-first < reconnectSpread/2 || last > time.Second {
+		t.Errorf("delays range from %v to %v, expected a spread between %v and 1s", first, last, electionDelay)
 	}
 }
 

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"github.com/kobalt-orbital/umbra/internal/base/prefetch"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
@@ -97,6 +98,11 @@ func (p *Planner) RunWithPrepared(transaction *ledgerpb.Transaction, change *led
 	change.Prefetch(keys)
 	p.state.PrefetchIndexes(keys)
 	p.PrefetchIndexes(keys)
+	if len(transaction.Cells) == 1 {
+		if cell := p.fleet.cells.Get(transaction.Cells[0].Name); cell != nil {
+			prefetch.Slice(cell.slowed)
+		}
+	}
 	p.margins.Prefetch(transaction.Tasks)
 	p.state.RunWithPrepared(change, run)
 }

@@ -71,11 +71,16 @@ func convertSubmit(task *scenario.Submit) *ledgerpb.Command {
 
 // makePublishCommand gives every cell powerFactor times the power that its orbit allows.
 func (f *fullFleet) makePublishCommand(powerFactor float64) *ledgerpb.Command {
+	return f.makePublishCommandAt(0, powerFactor)
+}
+
+// makePublishCommandAt is makePublishCommand with the forecast from forecastTime on.
+func (f *fullFleet) makePublishCommandAt(forecastTime time.Duration, powerFactor float64) *ledgerpb.Command {
 	f.sequence++
 	publications := make([]*ledgerpb.Publication, f.fleet.CountCells())
 	for index := range publications {
 		publication := makePublication(index, f.sequence, 0)
-		for _, step := range f.model.GetForecast(index, 0) {
+		for _, step := range f.model.GetForecast(index, forecastTime) {
 			publication.Forecast = append(publication.Forecast,
 				&ledgerpb.LimitStep{Start: startTime + step.Start.Milliseconds(), Power: int64(float64(step.PowerMilliwatts) * powerFactor), Heat: step.HeatMilliwatts})
 		}
@@ -111,7 +116,7 @@ func (f *fullFleet) runUntil(endTime int64) {
 // fleetTotals sums the live tasks and the cells.
 type fleetTotals struct {
 	decisionCount, revisionCount, segmentCount, slowedCount, uncoveredCount float64
-	reservedShare                                                           float64
+	startedCount, reservedShare                                             float64
 }
 
 func (f *fullFleet) computeTotals() (totals fleetTotals) {
@@ -119,6 +124,9 @@ func (f *fullFleet) computeTotals() (totals fleetTotals) {
 		totals.decisionCount += float64(task.Decision.Version)
 		totals.revisionCount += float64(task.Revision)
 		totals.segmentCount += float64(len(task.Reservation))
+		if ledger.IsStarted(task) {
+			totals.startedCount++
+		}
 		if ledger.IsSlowed(task, f.log.now) {
 			totals.slowedCount++
 		}

@@ -67,6 +67,8 @@ func TestNamesAgreeWithMap(t *testing.T) {
 		case 1:
 			names.Delete(name)
 			delete(expected, name)
+		case 2:
+			names.Remember(name)
 		}
 		if actual := names.Get(name); actual != expected[name] || !slices.Equal(names.List(), slices.Sorted(maps.Keys(expected))) {
 			t.Fatalf("step %d: %q has %v among %q, expected %v", step, name, actual, names.List(), expected)

@@ -297,15 +297,13 @@ func (c *Plan) estimateLoss(candidate *candidateTask) int64 {
 // restoreCandidate gives a changed candidate its original profile if that fits again,
 // or else any profile if it has none, and counts what remains.
 func (c *Plan) restoreCandidate(candidate *candidateTask) {
-	c.budget.RemoveProfile(candidate.profile)
-	c.budget.AddProfile(candidate.original)
-	changed := candidate.profile
-	candidate.profile = candidate.original
-	if !c.isInOvercommit(candidate) {
-		candidate.isChanged = false
-		return
+	if changed := candidate.profile; !c.isOriginalStartBlocked(candidate) {
+		if c.setProfile(candidate, candidate.original); !c.isInOvercommit(candidate) {
+			candidate.isChanged = false
+			return
+		}
+		c.setProfile(candidate, changed)
 	}
-	c.setProfile(candidate, changed)
 	c.changedCount++
 	if candidate.isDropped && candidate.rank != ledger.RankLease {
 		c.refitCandidate(candidate, 0)
@@ -313,6 +311,22 @@ func (c *Plan) restoreCandidate(candidate *candidateTask) {
 	if candidate.isDropped {
 		c.countLoss(candidate, c.estimateLoss(candidate))
 	}
+}
+
+// isOriginalStartBlocked reports whether the other tasks leave too little for the start of the candidate's original profile.
+// It holds for most jobs that a cut suspends, and reads only one step. It is false if the present profile has begun by then.
+func (c *Plan) isOriginalStartBlocked(candidate *candidateTask) bool {
+	first := candidate.original[0]
+	return (len(candidate.profile) == 0 || candidate.profile[0].Start > first.Start) && !first.Load.FitsIn(c.budget.At(first.Start).Free())
+}
+
+// findOriginalShortfall returns what the other tasks leave too little of for task, the next record of candidate.
+func (c *Plan) findOriginalShortfall(candidate *candidateTask, task *ledgerpb.Task) lifecycle.Cause {
+	if !c.isOriginalStartBlocked(candidate) {
+		c.budget.RemoveProfile(candidate.profile)
+		defer c.budget.AddProfile(candidate.profile)
+	}
+	return lifecycle.FindShortfall(&c.budget, candidate.original[0].Start, task)
 }
 
 // countLoss adds the work that a candidate loses to the plan's totals.
@@ -352,9 +366,7 @@ func (c *Plan) reviseCandidate(candidate *candidateTask) *ledgerpb.Task {
 		c.reviseEvictedCandidate(candidate, task)
 		return task
 	}
-	c.budget.RemoveProfile(candidate.profile)
-	claim := c.newClaim(lifecycle.FindShortfall(&c.budget, candidate.original[0].Start, task))
-	c.budget.AddProfile(candidate.profile)
+	claim := c.newClaim(c.findOriginalShortfall(candidate, task))
 	if !candidate.isRunning || len(candidate.profile) == 0 && isFencedWithoutPower(c.now, task) {
 		Evict(c.now, task, claim)
 		return task
