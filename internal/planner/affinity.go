@@ -11,7 +11,8 @@ import (
 
 // countRequest adds the load that a live task requests, multiplied by sign.
 func (f *fleet) countRequest(spec *ledgerpb.Spec, sign int64) {
-	f.requestedLoad = f.requestedLoad.Plus(timeline.Load{Power: sign * spec.Power, Heat: sign * spec.Heat})
+	f.requestedLoad.Power += sign * spec.Power
+	f.requestedLoad.Heat += sign * spec.Heat
 	watts := sign * estimates.ToWatts(spec.Power)
 	f.liveRequests = f.liveRequests.Plus(fluid.Amount{Power: watts, Work: watts * min(spec.Duration, maxPlanHorizon)})
 	for _, name := range spec.Platforms {

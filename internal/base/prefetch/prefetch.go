@@ -1,7 +1,7 @@
 // Package prefetch loads memory into the processor's caches ahead of its use.
 //
 // Code that follows pointers through a large heap waits for one cache miss at a
-// time. A short loop that only reads the same memory for a batch of independent
+// time. A short loop that only requests the same memory for a batch of independent
 // items lets the processor overlap many misses. The package changes no result.
 package prefetch
 
@@ -10,12 +10,10 @@ import "unsafe"
 // ChunkLength is the number of tasks whose records and cells fit in a core's own cache easily.
 const ChunkLength = 32
 
-const cacheLineBytes = 64
-
-// Struct reads each cache line of *pointer, unless pointer is nil.
+// Struct requests each cache line of *pointer, unless pointer is nil.
 func Struct[T any](pointer *T) {
 	if pointer != nil {
-		readLines(unsafe.Pointer(pointer), unsafe.Sizeof(*pointer))
+		loadLines(unsafe.Pointer(pointer), unsafe.Sizeof(*pointer))
 	}
 }
 
@@ -26,17 +24,19 @@ func Structs[T any](pointers []*T) {
 	}
 }
 
-// Slice reads each cache line of the elements.
+// Slice requests each cache line of the elements.
 func Slice[T any](elements []T) {
-	readLines(unsafe.Pointer(unsafe.SliceData(elements)), uintptr(len(elements))*unsafe.Sizeof(elements[0]))
+	loadLines(unsafe.Pointer(unsafe.SliceData(elements)), uintptr(len(elements))*unsafe.Sizeof(elements[0]))
 }
 
-// String reads each cache line of text.
+// String requests each cache line of text.
 func String(text string) {
-	readLines(unsafe.Pointer(unsafe.StringData(text)), uintptr(len(text)))
+	loadLines(unsafe.Pointer(unsafe.StringData(text)), uintptr(len(text)))
 }
 
-// readLines may read a field that another goroutine writes, such as a message's
+const cacheLineBytes = 64
+
+// readLines is the portable loadLines. It may read a field that another goroutine writes, such as a message's
 // cached size. The value is never used, so the race detector is told to ignore it.
 // If the function were inlined, the compiler would remove the loads with their unused sum.
 //
