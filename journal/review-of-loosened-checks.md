@@ -136,3 +136,12 @@ The same tester read these changes of other authors.
 | A dispatched start is early only by both the agent's clock and the true time (c3530bb5) | Approved. A start at or after the true earliest start breaks no promise. |
 | A restored stage keeps its failed dependencies (49c7c567) | Stricter: three tests replace an expected failure. |
 | The test of a small task in gaps forbids the suspension of its jobs (61795ac7) | The same assertions, in a narrower case. Nothing checks that task's estimate now that its larger rivals may postpone jobs. |
+| The expected failure of an extension that reaches the deadline (d3551c99) | Stricter. Its successor also requires the job to resume, and to get all the remaining time. |
+| A new rule for the wait for power, and an exact grace period in the simulation | Stricter. A cut does not excuse it, and each exemption but a job's own exit or response has a planted case. |
+| Urgency is judged for an instance that starts after its stop, and counts a restarted task's extensions; an earlier job explains one restart; a former lease keeps its rank toward its evictor (bab3aad1) | Approved. Each has a planted violation beside it, and a lost save still needs a task that cannot wait. |
+| A new move counts as a gain of a reservation (bab3aad1) | Approved by reading, since the moving task must still be urgent and share the budget. It had no planted case. |
+| The later window of `TestTaskThatFitsOnlyALittleLaterWaitsThatLongForASave` has no slack (bab3aad1) | As strict. A window with slack is now shifted, and has its own test. |
+| A late registration no longer excuses a discarded result (59da8011) | Stricter. |
+
+The tester loosened one check itself, which the lead approved. The audit's `device_use` ended a use at the cell's event of the exit, which follows the storing of the result, in one run by 1.8 s.
+It now ends at the commit that shows `STORING`. So it relies on the cell's report of the job's end, and would miss one that comes too early.
