@@ -21,6 +21,10 @@ import (
 // lendingProbeCount is how many cells a task asks for a lease. The cells offer what becomes spare later.
 const lendingProbeCount = 4
 
+// A suspended job displaces the borrowers whose slack exceeds displacedSlackFactor times its own, and its remaining run time
+// over displacedSlackDivisor. Two jobs that cannot both finish would otherwise displace each other in turn; see journal/lending.md.
+const displacedSlackFactor, displacedSlackDivisor = 2, 4
+
 // recordDraw commits what an instance needs of its power.
 func (p *Planner) recordDraw(now int64, cellName string, report *ledgerpb.DrawReport) *ledgerpb.Result {
 	old, refusal := p.committer.FindInstance(cellName, report.Instance)
@@ -227,10 +231,8 @@ func (p *Planner) resumeOnLease(now int64, old *ledgerpb.Task) {
 	task := lifecycle.CopyTask(old)
 	lifecycle.ReplaceProfile(now, task, nil)
 	convertToLease(now, task)
-	cell.CopySpareBudget(&p.scratch.budget, now)
-	p.committer.AddCost(1)
-	profile, found := preemption.FitLease(&p.scratch.budget, task, preemption.NewLeaseDemand(now, task), p.scratch.profile)
-	if p.scratch.profile = profile; !found {
+	profile, found := p.fitResumedLease(now, task, cell)
+	if !found {
 		return
 	}
 	lifecycle.ReplaceProfile(now, task, profile)
@@ -238,6 +240,29 @@ func (p *Planner) resumeOnLease(now int64, old *ledgerpb.Task) {
 		lifecycle.DecideTask(now, task, lifecycle.FindShortfall(&cell.Timeline, now, old))
 		_ = p.committer.CommitTasks(now, task)
 	}
+}
+
+// fitResumedLease returns a lease that covers task, an instance on cell without a profile. It is valid until the next fit.
+// If too little is spare, the lease takes the power of the borrowers with much more slack, which the reconciliation of the cell then postpones.
+func (p *Planner) fitResumedLease(now int64, task *ledgerpb.Task, cell *cellEntry) (profile []timeline.Grant, found bool) {
+	demand, budget := preemption.NewLeaseDemand(now, task), &p.scratch.budget
+	fitLease := func() bool {
+		p.committer.AddCost(1)
+		p.scratch.profile, found = preemption.FitLease(budget, task, demand, p.scratch.profile)
+		return found
+	}
+	if cell.CopySpareBudget(budget, now); fitLease() {
+		return p.scratch.profile, true
+	}
+	minSlack, hasVictim := max(displacedSlackFactor*preemption.ComputeSlack(now, task), demand.Work/task.Spec.Power/displacedSlackDivisor), false
+	for victim := range p.listBorrowers(cell, func(borrower) bool { return true }) {
+		if preemption.ComputeSlack(now, victim) > minSlack {
+			ledger.AddLeasedLoad(budget, victim, cell.name, -1)
+			hasVictim = true
+		}
+	}
+	found = hasVictim && fitLease()
+	return p.scratch.profile, found
 }
 
 // borrower holds enough for most visits of its cell to skip a borrowing task without reading its record.

@@ -148,3 +148,40 @@ func TestBorrowerWhoseLongerLeaseBeginsLaterGetsANewDecision(t *testing.T) {
 	expectEqual(t, "window_start", task.Decision.WindowStart, ledger.GetProfile(task)[0].Start)
 	expectEqual(t, "reason", task.Decision.Reason, umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_POWER)
 }
+
+func TestBorrowerWithTheMostSlackYieldsFirst(t *testing.T) {
+	s := newLendingShard(t)
+	s.submit("earlier", 500, 2*minute, 60*minute)
+	s.submit("urgent", 500, 2*minute, 2*minute+10*second)
+	s.expectBorrowing("earlier", true)
+	s.expectBorrowing("urgent", true)
+
+	s.reportNeed("owner", 1200)
+
+	s.expectBorrowing("earlier", false)
+	s.expectBorrowing("urgent", true)
+	s.advance(5 * minute)
+	s.expectStatus("earlier", pb.Status_STATUS_SUCCEEDED)
+	s.expectStatus("urgent", pb.Status_STATUS_SUCCEEDED)
+}
+
+func TestSuspendedJobDisplacesOnlyABorrowerWithMuchMoreSlack(t *testing.T) {
+	for timeout, isDisplaced := range map[int64]bool{60 * minute: true, 5*minute + 40*second: false} {
+		s := newTestShard(t, 1, 1)
+		s.submit("owner", 1000, 10*minute, 11*minute, asCritical)
+		s.submit("dropped", 700, 5*minute, 5*minute+30*second)
+		s.reportNeed("owner", 400)
+		s.submit("borrower", 600, 5*minute, timeout)
+		s.expectBorrowing("borrower", true)
+
+		// The cut leaves 1,200 W, so only one of the two can run beside the owner.
+		s.publish("p0-c0", 1400)
+		s.advance(second)
+
+		s.expectBorrowing("dropped", isDisplaced)
+		s.expectBorrowing("borrower", !isDisplaced)
+		s.advance(10 * minute)
+		expectEqual(t, "dropped job has succeeded", s.tasks["dropped"].Status == pb.Status_STATUS_SUCCEEDED, isDisplaced)
+		s.expectStatus("borrower", pb.Status_STATUS_SUCCEEDED)
+	}
+}

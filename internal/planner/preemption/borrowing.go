@@ -35,6 +35,28 @@ func NewLeaseDemand(now int64, task *ledgerpb.Task) timeline.Demand {
 	}
 }
 
+// ComputeSlack returns for how many milliseconds a started task could be suspended from now on, and still meet its deadline.
+func ComputeSlack(now int64, task *ledgerpb.Task) int64 {
+	return task.Spec.Deadline - now - lifecycle.ComputeRemainingWork(now, task)/task.Spec.Power
+}
+
+type rankedBorrower struct {
+	occupant *occupant
+	slack    int64
+}
+
+// listBorrowersBySlack returns the borrowing occupants in ascending order of slack.
+func (r *reconciliation) listBorrowersBySlack() []rankedBorrower {
+	borrowers := make([]rankedBorrower, 0, len(r.occupants))
+	for index := range r.occupants {
+		if o := &r.occupants[index]; ledger.IsBorrowing(o.task) {
+			borrowers = append(borrowers, rankedBorrower{o, ComputeSlack(r.now, o.task)})
+		}
+	}
+	slices.SortStableFunc(borrowers, func(a, b rankedBorrower) int { return cmp.Compare(a.slack, b.slack) })
+	return borrowers
+}
+
 // allotBorrowedPower sets the profile of a borrowing occupant: its present one if that still fits and covers its work, or else another, or none.
 func (r *reconciliation) allotBorrowedPower(o *occupant) {
 	task := o.task

@@ -84,10 +84,13 @@ func (r *reconciliation) allotSparePower() {
 	for _, lender := range r.lenders {
 		ledger.AddLeasedLoad(&r.budget, lender, r.cell.Name, 1)
 	}
+	borrowers := r.listBorrowersBySlack()
 	for index := range r.occupants {
 		switch o := &r.occupants[index]; {
 		case ledger.IsBorrowing(o.task):
-			r.allotBorrowedPower(o)
+			// Each borrower's turn goes to the one with the least slack, so the others are the ones to wait.
+			r.allotBorrowedPower(borrowers[0].occupant)
+			borrowers = borrowers[1:]
 		case o.task.Lease != nil && !HasFirmLease(o.task):
 			r.allotPower(o, o.task.Lease.Segments)
 			r.addLease(o)
