@@ -112,6 +112,7 @@ func (p *Planner) speedUpTask(now int64, cell *cellEntry, old *ledgerpb.Task, is
 	}
 	demand := p.newCellDemand(now, old, cell)
 	if isCovered {
+		demand.Resolution = lifecycle.GetProfileResolution(old.Spec)
 		// To lose the padding of a cut is no gain.
 		demand.End = min(demand.End, computeExpectedEnd(old)-minSpeedup-max(0, getLongestCutPadding(old.Spec)-minCutPadding))
 	} else if _, isBlocked := p.checkQuota(old, p.getTenant(old.Tenant)); isBlocked {

@@ -43,6 +43,7 @@ func BenchmarkRepeatedCuts(b *testing.B) {
 				f, options := newFullFleet(b, 4, 0), scenario.NewLongJobOptions()
 				f.log.onPropose, options.Seed = nil, 2
 				nextEvent, stop := iter.Pull(require.Value(scenario.GenerateLongJobs(options)).Events)
+				var reservedPower, limitPower int64
 				for elapsed := publicationInterval; elapsed <= hourCount*time.Hour; elapsed += publicationInterval {
 					for endTime := startTime + elapsed.Milliseconds(); f.log.now < endTime; f.log.now = max(f.log.now, min(endTime, f.NextWakeTime())) {
 						f.runUntil(f.log.now + 1)
@@ -52,6 +53,10 @@ func BenchmarkRepeatedCuts(b *testing.B) {
 						b.ReportMetric(totals.startedCount, fmt.Sprintf("started-at-%.0fh", elapsed.Hours()))
 						b.ReportMetric(totals.segmentCount, fmt.Sprintf("segments-at-%.0fh", elapsed.Hours()))
 					}
+					for cell := range f.state.Cells("") {
+						step := cell.Timeline.At(f.log.now)
+						reservedPower, limitPower = reservedPower+step.Reserved.Power, limitPower+step.Limit.Power
+					}
 					powerFactor := 1.0
 					if elapsed%period >= period-cutLength {
 						powerFactor = cutFactor
@@ -60,6 +65,7 @@ func BenchmarkRepeatedCuts(b *testing.B) {
 					f.replaceFinishedJobs(nextEvent)
 				}
 				stop()
+				b.ReportMetric(float64(reservedPower)/float64(limitPower), "reserved-share")
 			}
 		})
 	}

@@ -12,6 +12,9 @@ const (
 	// exactGrantCount is how many grants of a profile use all the power that is
 	// free. Later ones round it down to an eighth of the demand, to stay few.
 	exactGrantCount = 8
+	// A timeline with more than maxUnfragmentedSteps steps ahead is fragmented. A cell of 60 jobs of hours has about 100.
+	maxUnfragmentedSteps = 192
+	resolutionDivisor    = 4
 )
 
 // Grant is a constant load over [Start, End). A profile is a sequence of grants in ascending order.
@@ -31,6 +34,9 @@ type Demand struct {
 	Start, LatestStart, End int64
 	// MinRun is the shortest run that is worth a suspension after it.
 	MinRun int64
+	// Resolution, unless it is 0, is for how long more power must stay free on a fragmented timeline before the profile takes it. At a time
+	// d after Start, it is at most d/resolutionDivisor. Each short grant would leave shorter gaps for the next profile; see journal/scale-10x.md.
+	Resolution int64
 	// IsContinuous forbids gaps between grants.
 	IsContinuous bool
 	// Headroom is left free in every step that the profile uses.
@@ -72,6 +78,15 @@ func (d *Demand) findPower(step *Step, start int64) int64 {
 	}
 	if power < d.MinPower || freeHeat < 0 && d.Load.Heat > 0 {
 		return 0
+	}
+	return power
+}
+
+// findLastingPower returns how much of power, which is free at start, stays free in laterSteps for as long as Resolution requires.
+func (d *Demand) findLastingPower(power, start int64, laterSteps []Step) int64 {
+	end := start + min(d.Resolution, (start-d.Start)/resolutionDivisor)
+	for index := 0; index < len(laterSteps) && laterSteps[index].Start < end && power > 0; index++ {
+		power = min(power, d.findPower(&laterSteps[index], max(start, laterSteps[index].Start)))
 	}
 	return power
 }
@@ -156,6 +171,13 @@ func (t *Timeline) fitStepByStep(demand *Demand, profile []Grant) ([]Grant, bool
 			remaining, power = demand.Work, 0
 			latest = demand.End - DivideUp(remaining, demand.Load.Power)
 		}
+		var previous int64
+		if run < len(profile) {
+			previous = profile[len(profile)-1].Load.Power
+		}
+		if demand.Resolution > 0 && power > previous && len(steps) > maxUnfragmentedSteps {
+			power = max(previous, demand.findLastingPower(power, start, steps[index:]))
+		}
 		if power == 0 {
 			if run < len(profile) && (demand.IsContinuous || start-profile[run].Start < demand.MinRun) {
 				profile, remaining = profile[:run], remainingBeforeRun
@@ -163,10 +185,6 @@ func (t *Timeline) fitStepByStep(demand *Demand, profile []Grant) ([]Grant, bool
 			}
 			run, remainingBeforeRun = len(profile), remaining
 			continue
-		}
-		var previous int64
-		if run < len(profile) {
-			previous = profile[len(profile)-1].Load.Power
 		}
 		power = demand.smoothPower(power, previous, len(profile))
 		if power != previous {

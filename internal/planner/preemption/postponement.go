@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
@@ -47,8 +48,11 @@ func (c *Plan) refitCandidate(candidate *candidateTask, finishMargin int64) {
 	demand := c.newCandidateDemand(candidate, finishMargin)
 	if finishMargin == 0 {
 		demand.Headroom = demand.Headroom.Minus(demand.OptionalHeadroom)
-	} else if c.isCut {
-		demand.Work += candidate.task.Spec.Power * min(c.host.ComputeCutPadding(candidate.task), candidate.slack/16)
+	} else {
+		demand.Resolution = lifecycle.GetProfileResolution(candidate.task.Spec)
+		if c.isCut {
+			demand.Work += candidate.task.Spec.Power * min(c.host.ComputeCutPadding(candidate.task), candidate.slack/16)
+		}
 	}
 	c.budget.RemoveProfile(candidate.profile)
 	profile, found := c.budget.Fit(&demand, c.fit)
