@@ -226,6 +226,7 @@ func (c *Cell) grantPower(j *job, granted load) {
 	}
 	if isSuspension && j.isLive() && !j.isPausedForMove() {
 		j.isSuspended = true
+		j.grace.stopCounting(c.now)
 		c.recordEvent(j, &umbrav1.JobEvent{Kind: umbrav1.JobEventKind_JOB_EVENT_KIND_PAUSED})
 	} else if isResumption && j.isSuspended {
 		j.isSuspended = false

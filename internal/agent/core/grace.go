@@ -22,6 +22,13 @@ type gracePeriod struct {
 	requestID uint64
 }
 
+// stopCounting deducts the time that has elapsed until now. g may be nil.
+func (g *gracePeriod) stopCounting(now int64) {
+	if g != nil && g.isElapsing {
+		g.remainingTime, g.isElapsing = g.remainingTime-(now-g.countedAt), false
+	}
+}
+
 // hasFinalRequest reports whether the job waits in a request that followed its
 // stop signal. The final checkpoint of its move answers that request.
 func (j *job) hasFinalRequest() bool {
@@ -31,9 +38,7 @@ func (j *job) hasFinalRequest() bool {
 // followGracePeriod signals a job whose move is pending, and holds the move until the job has responded.
 // The signal follows the staging on the target, unless that would shorten the grace period.
 func (c *Cell) followGracePeriod(j *job) {
-	if grace := j.grace; grace != nil && grace.isElapsing {
-		grace.remainingTime, grace.isElapsing = grace.remainingTime-(c.now-grace.countedAt), false
-	}
+	j.grace.stopCounting(c.now)
 	m, spec := j.move, j.task.Spec
 	if m == nil || spec.StopSignal == "" {
 		return

@@ -98,6 +98,18 @@ func TestGracePeriodContinuesAfterACutOfAnyLength(t *testing.T) {
 	}
 }
 
+func TestGracePeriodStopsElapsingAtTheLossOfPower(t *testing.T) {
+	h := newHarness(t)
+	task := h.startSignalledMove(func(*pb.Task) {})
+	h.elapse(task.Spec.StopGracePeriod - 50)
+	task.Reservation = nil
+	h.put(task)
+
+	h.elapse(second)
+
+	h.expectNoOperation(core.OperationCapture)
+}
+
 func TestLackOfPowerIsReportedUntilThePlannerAnswers(t *testing.T) {
 	h := newHarness(t)
 	task := h.startSignalledMove(func(*pb.Task) {})
