@@ -71,6 +71,11 @@ func SavesOnStopSignal(task *ledgerpb.Task) bool {
 	return task.Spec.StopSignal != "" && !CanSaveAtAnyTime(task)
 }
 
+// HasStopReserve reports whether the job may run beyond its duration, may not be suspended, and needs power for a grace period.
+func HasStopReserve(spec *ledgerpb.Spec) bool {
+	return spec.ForbidSuspension && spec.StopGracePeriod > 0 && (spec.MayOverrun || spec.MaxDuration > spec.Duration)
+}
+
 // GetCheckpointBytes returns the most data that the state tree of one of the job's checkpoints restores.
 func GetCheckpointBytes(spec *ledgerpb.Spec) int64 {
 	if HasProcessLayout(spec) {

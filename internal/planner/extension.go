@@ -29,7 +29,8 @@ func extendWork(now int64, task *ledgerpb.Task) bool {
 	} else if ledger.IsStarted(task) && !ledger.IsAccepting(task.Decision.Outcome) {
 		limit = min(limit, lifecycle.MinOverrunStep)
 	}
-	extension := min(max(minExtension, runTime/2), spec.Deadline-now-lifecycle.ProfilePadding, limit)
+	// An extension that the stop reserve covers would consume it, instead of renewing it.
+	extension := min(max(minExtension+getStopReserve(spec), runTime/2), spec.Deadline-now-lifecycle.ProfilePadding, limit)
 	if extension <= 0 {
 		return false
 	}

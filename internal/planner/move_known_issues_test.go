@@ -7,6 +7,27 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
 
+func TestJobResumesAfterACutAlthoughItsRebalancingStillTransfers(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("a", 1500, 10*minute, hour, asCrashSafeProgram, onCell("p0-c0"))
+	s.publish("p0-c0", 100)
+	s.advance(20 * second)
+	expectEqual(t, "move during the cut", s.describeMove("a"), savingMove)
+
+	s.publish("p0-c0", 2000)
+	s.transferUntil("a", s.now+10*second)
+
+	var violation error
+	if power := s.sumPower("a"); power != 1500 {
+		violation = fmt.Errorf("power=%d W 10 s after the cut, expected 1500 W", power)
+	}
+	require.ExpectedFailure(t, "cut-stalls-move", violation)
+}
+
+func TestExtensionThatEndsShortlyBeforeABookingLeavesTheGracePeriod(t *testing.T) {
+	require.ExpectedFailure(t, "booking-shortens-grace-period", newTestShard(t, 3, 1).checkGracePeriodBeforeBooking(152*second))
+}
+
 func TestSignalledTaskEndsAtItsDeadlineAlthoughItsMoveStillTransfers(t *testing.T) {
 	s := newTestShard(t, 3, 1)
 	s.transferSavePastDeadline()

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
@@ -85,6 +86,32 @@ func TestRandomCommandsKeepStopReservesWithinCapacity(t *testing.T) {
 				s.settle()
 				s.checkTimelines()
 			}
+		})
+	}
+}
+
+// checkGracePeriodBeforeBooking extends a job with a max_duration until a booking after bookingDelay makes it move.
+// It returns an error unless the job then has power for its grace period.
+func (s *testShard) checkGracePeriodBeforeBooking(bookingDelay int64) error {
+	s.Helper()
+	const gracePeriod = 30 * second
+	job := s.submit("job", 1500, 20*second, hour, asProgram, withoutSuspension, withGracePeriod(gracePeriod), func(spec *pb.Spec) { spec.MaxDuration = 10 * minute })
+	s.submit("booking", 1500, hour, hour+3*minute, asCritical, onPlatform(s.state.Cell(job.Cell).Record.Platform), startingAt(s.now+bookingDelay))
+	for end := s.now + bookingDelay; s.now < end && s.tasks["job"].Move == nil; {
+		s.advanceEndless("job", 50)
+	}
+	expectEqual(s, "move", s.describeMove("job"), savingMove)
+	job = s.tasks["job"]
+	if poweredTime := lifecycle.GetReservationEnd(job) - job.Move.StartedAt; poweredTime < gracePeriod {
+		return fmt.Errorf("the job has power for %d ms of its move, expected stop_grace_period=%d", poweredTime, gracePeriod)
+	}
+	return nil
+}
+
+func TestJobWithAMaxDurationHasPowerForItsGracePeriodIfNoExtensionFits(t *testing.T) {
+	for name, bookingDelay := range map[string]int64{"first extension": 52 * second, "later extension": 170 * second} {
+		t.Run(name, func(t *testing.T) {
+			require.NoError(t, newTestShard(t, 3, 1).checkGracePeriodBeforeBooking(bookingDelay))
 		})
 	}
 }

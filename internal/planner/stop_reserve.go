@@ -7,12 +7,12 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
-// A job that may not be suspended is fenced once its overrun finds no free load, and it needs power to handle
+// A job that may not be suspended must leave its cell once its overrun finds no free load, and it needs power to handle
 // its stop signal. An overrun shows only after the duration, so its profile ends with a stop reserve for that.
 
 // getStopReserve returns the milliseconds that the job's profile should last beyond its work.
 func getStopReserve(spec *ledgerpb.Spec) int64 {
-	if !spec.ForbidSuspension || !spec.MayOverrun || spec.StopGracePeriod == 0 {
+	if !ledger.HasStopReserve(spec) {
 		return 0
 	}
 	return ledger.OverrunGrace + spec.StopGracePeriod

@@ -185,7 +185,7 @@ func (c *Cell) scheduleWorkWake(j *job) {
 func (c *Cell) computeProgressTime(j *job) int64 {
 	segments := ledger.GetProfile(j.task)
 	// The rest of such a reservation is for the grace period, which must begin now unless the job gets an extension.
-	isInStopReserve := j.task.Spec.MayOverrun && j.task.Spec.ForbidSuspension && j.task.Spec.StopGracePeriod > 0 && j.workDone >= ledger.ComputeTotalWork(j.task)
+	isInStopReserve := ledger.HasStopReserve(j.task.Spec) && j.workDone >= ledger.ComputeTotalWork(j.task)
 	if j.progressSentAt == 0 || len(segments) == 0 || isInStopReserve {
 		return j.progressAt
 	}
