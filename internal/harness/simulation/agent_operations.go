@@ -146,6 +146,7 @@ func (a *agent) executeOperation(operation *core.Operation) core.Result {
 	case core.OperationStop:
 		if checker := a.cell.shard.contention; checker != nil && a.jobs[id] != nil {
 			checker.checkSaveTime(a.jobs[id])
+			checker.checkPowerWait(a.jobs[id])
 		}
 		delete(a.jobs, id)
 	case core.OperationOffer:
@@ -178,6 +179,7 @@ func (a *agent) executeOperation(operation *core.Operation) core.Result {
 
 func (a *agent) startJob(operation *core.Operation) core.Result {
 	started, content := &job{task: operation.Task}, ledger.GetResumePoint(operation.Task).GetContent()
+	started.resumeWork = ledger.GetResumePoint(operation.Task).GetWorkDone()
 	if a.cell.cannotStartJobs {
 		return core.Result{Status: core.StatusFailed, Message: "too many open files"}
 	}
@@ -201,7 +203,7 @@ func (a *agent) startJob(operation *core.Operation) core.Result {
 
 func (a *agent) captureJob(operation *core.Operation) (result core.Result) {
 	job, isResult := a.jobs[operation.ID], operation.Purpose == core.PurposeResult
-	job.advanceRewriting(a.fleet.Now())
+	job.advanceTo(a.fleet.Now())
 	if operation.Obsolete != nil {
 		a.fleet.counters["points replaced out of contact"]++
 		a.cell.deleteVersions(operation.ID, func(content *ledgerpb.Content) bool { return ledger.CompareVersions(content, operation.Obsolete) == 0 })
@@ -217,10 +219,16 @@ func (a *agent) captureJob(operation *core.Operation) (result core.Result) {
 	}
 	lacksOutput := isResult && !operation.HasFailed && job.task.Spec.Exec != nil && a.fleet.DrawPercent(5)
 	state, hasFailed := job.jobState, operation.HasFailed || lacksOutput
-	if hasFailed {
+	switch {
+	case hasFailed:
 		state = job.resumePoint
-	} else if operation.Purpose != core.PurposePrecopy {
-		job.resumePoint, result.Outputs, job.stagedOutputs = state, job.stagedOutputs, nil
+	case !isResult && !job.isStateConsistent():
+		state = job.resumePoint
+		if operation.Purpose != core.PurposePrecopy {
+			result.UnsavedWork = operation.WorkDone - job.resumeWork
+		}
+	case operation.Purpose != core.PurposePrecopy:
+		job.resumePoint, job.resumeWork, result.Outputs, job.stagedOutputs = state, operation.WorkDone, job.stagedOutputs, nil
 	}
 	result.Content = &ledgerpb.Content{Epoch: operation.Content.Epoch, Sequence: operation.Content.Sequence, ResultBytes: 100}
 	if !isResult || hasFailed {
@@ -231,6 +239,9 @@ func (a *agent) captureJob(operation *core.Operation) (result core.Result) {
 		result.Outputs = []*umbrav1.Output{a.stageOutput(&state)}
 	}
 	result.Content.ResultTree = []byte("tree:" + state.lastDigest)
+	if operation.Purpose == core.PurposeHandoff {
+		job.handoff = result.Content
+	}
 	a.cell.storeVersion(operation.ID, storedVersion{content: result.Content, state: state, label: newLabel(operation, result)})
 	if checker := a.cell.shard.contention; checker != nil {
 		checker.savedRunTimes[getVersionKey(operation.ID, result.Content)] = state.runTime
@@ -250,7 +261,7 @@ func newLabel(capture *core.Operation, result core.Result) *ledgerpb.StoredVersi
 	return &ledgerpb.StoredVersion{
 		ObjectId: capture.ID, Tenant: capture.Task.Tenant, RequestId: capture.Task.RequestId, Exit: exit, FailedDependencyMask: ledger.EncodeFailedDependencies(capture.Task.Spec),
 		Checkpoint: &ledgerpb.Checkpoint{
-			Content: result.Content, WorkDone: capture.WorkDone, OutputCount: capture.OutputCount + uint64(len(result.Outputs)), OutputsAheadCount: result.OutputsAheadCount,
+			Content: result.Content, WorkDone: capture.WorkDone - result.UnsavedWork, OutputCount: capture.OutputCount + uint64(len(result.Outputs)), OutputsAheadCount: result.OutputsAheadCount,
 		},
 	}
 }

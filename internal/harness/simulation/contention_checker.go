@@ -26,9 +26,9 @@ const (
 type contentionChecker struct {
 	shard       *ledgerChecker
 	tenantCount int64
-	// disturbedUntil is when the last fault or cut ceases to excuse a loss.
-	disturbedUntil time.Duration
-	histories      map[uint64]*taskHistory
+	// disturbedUntil is when the last fault or cut ceases to excuse a loss, and faultyUntil when the last fault does.
+	disturbedUntil, faultyUntil time.Duration
+	histories                   map[uint64]*taskHistory
 	// savedRunTimes holds the run time that each captured version includes.
 	savedRunTimes map[versionKey]time.Duration
 	// gainerIDs lists the tasks that had no reservation before the present transaction, and have one in it, or that begin to move to another cell.
@@ -66,6 +66,12 @@ type taskHistory struct {
 
 func newContentionChecker(shard *ledgerChecker, tenantCount int) *contentionChecker {
 	return &contentionChecker{shard: shard, tenantCount: int64(tenantCount), histories: map[uint64]*taskHistory{}, savedRunTimes: map[versionKey]time.Duration{}}
+}
+
+// recordFault notes a fault that begins now, and lasts for duration.
+func (c *contentionChecker) recordFault(duration time.Duration) {
+	c.recordDisturbance(duration)
+	c.faultyUntil = max(c.faultyUntil, c.shard.cluster.Now()+duration+disturbanceRecoveryTime)
 }
 
 // recordDisturbance notes a fault or a cut that begins now, and lasts for duration.
@@ -210,8 +216,8 @@ func (c *contentionChecker) checkSaveTime(stopped *job) {
 	case isAutomatic:
 	case stopped.runTimeAtResponse > 0:
 		expectedRunTime = stopped.runTimeAtResponse
-	case stopped.isSignalled && stopped.poweredGraceTime+programInterval >= time.Duration(task.Spec.StopGracePeriod)*time.Millisecond:
-		return // The program has ignored its signal.
+	case stopped.hasIgnoredSignal():
+		return
 	}
 	resumePoint := task.Checkpoint
 	if points := task.Recovery.GetPoints(); len(points) > 0 {

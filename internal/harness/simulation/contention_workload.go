@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -169,7 +170,11 @@ func (w *contentionWorkload) injectFault() {
 	if repair := selected.inject(duration); repair != nil {
 		w.counters["fault: "+selected.name]++
 		w.Logf("FAULT %s for %v", selected.name, duration)
-		w.checker.recordDisturbance(duration)
+		if strings.HasPrefix(selected.name, "limit ") {
+			w.checker.recordDisturbance(duration)
+		} else {
+			w.checker.recordFault(duration)
+		}
 		w.callLater("a repair", duration, repair)
 	}
 }

@@ -19,10 +19,16 @@ type job struct {
 	// resumePoint is the state of the last version other than a pre-copy, and stagedOutputs lists the outputs since then.
 	resumePoint   jobState
 	stagedOutputs []*umbrav1.Output
-	share         float64
-	powerCap      int64
-	// advancedAt is the time up to which rewrittenShare is counted.
+	// resumeWork is the work that resumePoint covers.
+	resumeWork int64
+	share      float64
+	powerCap   int64
+	// advancedAt is the time up to which rewrittenShare and poweredGraceTime are counted.
 	advancedAt time.Duration
+	// suspendedAt is when share last became 0.
+	suspendedAt time.Duration
+	// handoff is the last version that was captured for a handoff, or nil.
+	handoff *ledgerpb.Content
 	// hasRun is set if the job has had power since its last capture.
 	hasRun      bool
 	hasExited   bool
@@ -42,8 +48,21 @@ type jobState struct {
 	rewrittenShare float64
 }
 
-// advanceRewriting has the job rewrite its state as fast as it declared.
-func (j *job) advanceRewriting(now time.Duration) {
+// isStateConsistent reports whether the job can resume from its present state. A program in explicit mode can do so only during a call.
+func (j *job) isStateConsistent() bool {
+	return j.requestID != 0 || j.task.Spec.CheckpointMode != umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT
+}
+
+// hasIgnoredSignal reports whether the program has run for its whole grace period. It must not have responded.
+func (j *job) hasIgnoredSignal() bool {
+	return j.isSignalled && j.poweredGraceTime+programInterval >= time.Duration(j.task.Spec.StopGracePeriod)*time.Millisecond
+}
+
+// advanceTo counts the job's grace period until now, and has it rewrite its state as fast as it declared.
+func (j *job) advanceTo(now time.Duration) {
+	if j.isSignalled && j.share > 0 && j.requestID == 0 {
+		j.poweredGraceTime += now - j.advancedAt
+	}
 	work := j.share * float64(j.task.Spec.Power*(now-j.advancedAt).Milliseconds())
 	j.rewrittenShare, j.advancedAt = j.rewrittenShare+driver.ComputeDirtyShare(j.task, int64(work)), now
 }
@@ -56,11 +75,9 @@ func (a *agent) runPrograms() {
 		if task.Spec.Exec == nil || job.share == 0 || job.hasExited || job.requestID != 0 {
 			continue
 		}
+		job.advanceTo(w.Now())
 		job.runTime += time.Duration(job.share * float64(programInterval))
 		a.meterProgram(job)
-		if job.isSignalled {
-			job.poweredGraceTime += programInterval
-		}
 		neededPercent := [...]int64{50, 90, 130, 300}[task.Id%4]
 		switch isFailing := w.drawProgramEvent(2); {
 		case isFailing:
@@ -93,7 +110,10 @@ func (a *agent) endProgram(job *job, exit driver.Exit) {
 // SetPowerShare implements core.Effects.
 func (a *agent) SetPowerShare(taskID uint64, share float64) {
 	if job := a.jobs[taskID]; job != nil {
-		job.advanceRewriting(a.fleet.Now())
+		job.advanceTo(a.fleet.Now())
+		if job.share > 0 && share == 0 {
+			job.suspendedAt = a.fleet.Now()
+		}
 		job.hasRun, job.share = job.hasRun || job.share > 0, share
 	}
 }
@@ -104,6 +124,7 @@ func (a *agent) SendStopSignal(taskID uint64) {
 	if job.isSignalled {
 		a.fleet.Failf("task %d got a second stop signal under epoch=%d", taskID, job.task.Epoch)
 	}
+	job.advanceTo(a.fleet.Now())
 	job.isSignalled = true
 	a.fleet.counters["stop signals"]++
 }
@@ -114,6 +135,7 @@ func (a *agent) AcknowledgeRequests(taskID, requestID uint64) {
 	if job.requestID == 0 || requestID < job.requestID {
 		return
 	}
+	job.advanceTo(a.fleet.Now())
 	job.requestID = 0
 	a.fleet.counters["checkpoint requests answered"]++
 	if job.requestedDigest != "" && !a.cell.shard.committedDigests[job.requestedDigest] {

@@ -21,7 +21,7 @@ func (w *contentionWorkload) backUpAndRestore() {
 		}
 		// An operator takes longer than any packet.
 		outage := w.DrawDuration(time.Second, 5*time.Second)
-		w.checker.recordDisturbance(outage)
+		w.checker.recordFault(outage)
 		w.callLater("a restore", outage, func() { w.restoreBackup(backup) })
 	})
 }
@@ -55,7 +55,7 @@ func (w *contentionWorkload) restoreBackup(backup image) {
 func (w *contentionWorkload) finishRestore() {
 	command := &ledgerpb.Command{Kind: &ledgerpb.Command_FinishRestore{FinishRestore: &ledgerpb.FinishRestoreCommand{}}}
 	w.execute(clientHost, w.shards[0], command, func(*ledgerpb.Result) {
-		w.checker.recordDisturbance(0)
+		w.checker.recordFault(0)
 		if w.shards[0].isReconciling() {
 			w.retryLater("the end of the restore", w.finishRestore)
 		} else {

@@ -125,7 +125,7 @@ func TestPipelineWorkload(t *testing.T) {
 
 func TestContentionWorkload(t *testing.T) {
 	requireCoverage(t, runSeeds(t, WorkloadContention, 60), "evictions", "preemptions", "stop signals", "quotas set", "maintenance windows", "drains",
-		"restores finished", "tasks requeued", "tasks: STATUS_CANCELLED", "restarts checked", "saves checked", "critical rejections checked", "grants to borrowers", "lent power reclaimed")
+		"restores finished", "tasks requeued", "tasks: STATUS_CANCELLED", "restarts checked", "saves checked", "handoffs checked", "critical rejections checked", "grants to borrowers", "lent power reclaimed")
 }
 
 func TestSaveWorkload(t *testing.T) {
