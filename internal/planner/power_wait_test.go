@@ -113,12 +113,12 @@ func TestMoveThatDiscardsWorkEndsWhenThePowerReturns(t *testing.T) {
 
 func TestDrainOfAPostponedJobDiscardsNoWorkOnceItResumes(t *testing.T) {
 	for name, endSuspension := range map[string]func(*testShard){
-		"as planned": func(s *testShard) { s.advance(19 * second) },
+		"as planned": func(s *testShard) { s.transferUntil("a", s.now+79*second) },
 		"early":      func(s *testShard) { s.publish("p0-c0", 2000); s.advance(second) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newShardWithUnsavedJob(t, hour)
-			s.publish("p0-c0", 2000, s.newStep(10*second, 100), s.newStep(unsavedTime+40*second, 2000))
+			s.publish("p0-c0", 2000, s.newStep(10*second, 100), s.newStep(unsavedTime+100*second, 2000))
 			s.advance(11 * second)
 			s.drain("p0-c0")
 			s.advance(unsavedTime + 5*second)
@@ -132,6 +132,33 @@ func TestDrainOfAPostponedJobDiscardsNoWorkOnceItResumes(t *testing.T) {
 			expectEqual(t, "after the suspension", s.describeMove("a"), savingMove)
 		})
 	}
+}
+
+func TestDrainWaitsForAResumptionWithinAMinute(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("a", 1500, 10*minute, hour, asProgram, withGracePeriod(2*second), onCell("p0-c0"))
+	s.publish("p0-c0", 2000, s.newStep(10*second, 100), s.newStep(minute, 2000))
+	s.advance(11 * second)
+	s.drain("p0-c0")
+
+	s.advance(40 * second)
+	expectEqual(t, "before the resumption", s.describeMove("a"), noMove)
+	s.advance(10 * second)
+	expectEqual(t, "after the resumption", s.describeMove("a"), savingMove)
+}
+
+func TestEarlierResumptionDoesNotEndTheWaitOfADrain(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("a", 1500, 10*minute, hour, asProgram, withGracePeriod(2*second), onCell("p0-c0"))
+	s.publish("p0-c0", 2000, s.newStep(unsavedTime, 100), s.newStep(30*minute, 2000))
+	s.advance(unsavedTime + 10*second)
+	s.publish("p0-c0", 100, s.newStep(10*minute, 2000))
+	s.advance(second)
+	s.drain("p0-c0")
+
+	s.advance(minute + 3*second)
+
+	expectEqual(t, "during the wait", s.describeMove("a"), noMove)
 }
 
 func TestMoveOfAnOverrunThatDiscardsWorkEndsWhenThePowerReturns(t *testing.T) {

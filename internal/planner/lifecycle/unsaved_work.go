@@ -27,12 +27,11 @@ func EstimateLostWork(now int64, task *ledgerpb.Task, kind interruption) int64 {
 	if kind == InterruptionMove && savesOnRequest {
 		return 0
 	}
-	return max(0, ComputeWorkAfterCheckpoint(task)-ComputeRemainingWork(now, task))
-}
-
-// ComputeWorkAfterCheckpoint returns the work of an instance that starts from the last version that has left the task's cell.
-func ComputeWorkAfterCheckpoint(task *ledgerpb.Task) int64 {
-	return max(1, ledger.ComputeTotalWork(task)-ledger.FindOffCellCheckpoint(task).GetWorkDone())
+	saved := ledger.FindOffCellCheckpoint(task)
+	if kind == InterruptionMove {
+		saved = ledger.GetResumePoint(task) // The handoff also copies a recovery point that is only on the task's cell.
+	}
+	return max(0, max(1, ledger.ComputeTotalWork(task)-saved.GetWorkDone())-ComputeRemainingWork(now, task))
 }
 
 // GetGracePeriod returns how long a move that begins at now waits for the job to

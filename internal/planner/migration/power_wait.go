@@ -11,6 +11,9 @@ import (
 // A job that saves only on its stop signal needs power to keep its work. If it has none, it waits on its cell like any
 // dropped job, whatever the reason for its move, and whether or not that has begun. Only Move.DiscardsWork ends the wait.
 
+// maxResumptionWait is for how many milliseconds a drain waits for a reserved resumption, however little work that keeps.
+const maxResumptionWait = 60_000
+
 // lacksPowerToSave reports whether the task's job saves only on its stop signal, and its profile has no power at now.
 func lacksPowerToSave(now int64, task *ledgerpb.Task) bool {
 	return ledger.SavesOnStopSignal(task) && lifecycle.GetGracePeriod(now, task) == 0
@@ -44,22 +47,29 @@ func (m *Manager) handleLackOfPower(now int64, old *ledgerpb.Task) *ledgerpb.Res
 }
 
 // mayAwaitPower reports whether a suspended job should wait for its power instead of restarting elsewhere from its last checkpoint.
-// It waits until [lifecycle.ComputeWaitEnd], and for at most half of the time that a maintenance leaves.
+// It waits until [lifecycle.ComputeWaitEnd], or for a covering profile that resumes it within maxResumptionWait,
+// and for at most half of the time that a maintenance leaves.
 // If a restart would miss its deadline, only the wait can help it. A job on a faulty cell does not wait.
 func (m *Manager) mayAwaitPower(now int64, task *ledgerpb.Task) bool {
 	cell := m.state.Cell(task.Cell).Record
 	if task.Spec.ForbidSuspension || m.isFailing(task.Cell) || cell.Agent.GetSensorLost() || ledger.IsQuarantined(cell) {
 		return false
 	}
-	suspendedAt := max(task.Decision.DecidedAt, task.Move.GetStartedAt())
+	suspendedAt, resumeAt := max(task.Decision.DecidedAt, task.Move.GetStartedAt()), int64(timeline.Forever)
 	for _, segment := range ledger.GetProfile(task) {
 		if segment.End <= now {
 			suspendedAt = max(suspendedAt, segment.End)
+		} else if resumeAt == timeline.Forever && segment.Start > now {
+			// A new profile drops the segments that have ended, and may keep the decision.
+			suspendedAt, resumeAt = max(suspendedAt, task.WorkTime), segment.Start
 		}
 	}
 	transferTime := m.replicas.EstimateTransferTime(task.Cell, m.EstimateMoveBytes(task))
 	if windows := cell.MaintenanceWindows; len(windows) > 0 && 2*now >= suspendedAt+windows[0].Start-signalledTransferFactor*transferTime {
 		return false
+	}
+	if resumeAt <= now+maxResumptionWait && lifecycle.ComputeUncoveredWork(task) == 0 && lifecycle.EstimateLostWork(now, task, lifecycle.InterruptionMove) > 0 {
+		return true
 	}
 	dropped := lifecycle.CopyTask(task)
 	lifecycle.ReplaceProfile(now, dropped, nil)
