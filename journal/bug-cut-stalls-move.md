@@ -50,8 +50,25 @@ On real processes, a job of 300 W has run for 22 s, and needs 3 s of its grace p
 | A drain, and a lasting cut | Step 0, after 10 s | Step 0, after 25 s |
 
 **Cost.** Under a lasting cut, a drain waits for as long as the unsaved work took. A job whose restart misses its deadline by its declaration stays, as it would without a move, although it may need less than it declared.
-A job that loses no work by its move still waits for the transfer after its cut has ended, as its target's reservation assumes.
-
-The simulated programs save all of their work in every capture, so the simulation had counted these moves as lossless. It now sees the loss if such a job waits and is then evicted.
+A job that loses no work by its move still waits for the transfer after its cut has ended, as its target's reservation assumes. That part of `cut-stalls-move` stays open.
+A resumption was considered and not built: a job that runs again rewrites the state in transit, so the handoff would outlast the transfer for which its target and its link time were reserved.
 
 **Tests.** `planner/power_wait_test.go`, `core.TestGracePeriodContinuesAfterACutOfAnyLength`, `core.TestLackOfPowerIsReportedUntilThePlannerAnswers` and `core.TestMoveStopsWaitingForPower`. They replace the tests of the agent's timeout and of the pre-copy.
+
+## What the simulation then found
+
+Simulated programs had saved all of their work in every capture, so every move counted as lossless. One in explicit mode now saves only during a call, as in the driver.
+That alone hardly showed a removal of the wait, in 10 failing contention seeds of 3,000 against 7, because a cut excuses any loss in the check of save times.
+A second rule, which no cut excuses, requires the wait before a handoff that loses work. With the wait removed from the agent and from drains, it failed in 14 of those seeds, against 3 that the second row explains.
+
+| Finding | Fix |
+| --- | --- |
+| A job with `forbid_suspension` and a `max_duration` outlasted its duration, and moved with 0.1 s of power for its signal (5 of 3,000 seeds) | It has a stop reserve too. Its extensions exceed that reserve, which they would otherwise consume. |
+| A grace period elapsed for up to 0.1 s after each loss of power | It stops with the grant. |
+| A drain discarded the work of a job whose own cell would resume it seconds later, sometimes before its target (3 of 6,000) | It waits for a reserved resumption within a minute. |
+| A profile that resumed the job earlier dropped the time of its suspension, so the wait seemed over | The wait counts from that profile. |
+| The planner took the work of a local recovery point as lost by a move, and saw no slack for a wait | A move counts from the resume point. |
+
+Afterwards 6 of 5,000 fresh contention seeds failed, none of them exempted. Three are evictions with too little save time. Two are jobs that were suspended into a maintenance and then moved, which `stop-signal-needs-power` covers.
+One is `booking-shortens-grace-period`. A fix would prefer a move to an extension that leaves no power for the signal, and return to the extension if no target is found. It was not built.
+The model still lets an instance continue after its last call has been answered, which the driver ends.
