@@ -12,6 +12,10 @@
 | A cut and a ramp against a backlog on 1,280 cells, with the checker | bbd1f78b | Every promise holds. The cut commits in 1.7 s. |
 | The same with stateful jobs, on 640 cells | bbd1f78b | The cut commits in 0.9 s, and the longest overcommitment in the ramp is 0.5 s. |
 | Every event on those 640 cells | bbd1f78b | The cut commits in 0.8 s, with 39 preemptions among 20,348 decisions. The longest overcommitment is 0.7 s. The failover fences no cell. |
+| Earlier bugs, 259 | 5a6cfc80 | 253 pass, one of them only in a second run with the default timeout instead of half of it. One job changes too little to get a recovery point; a copy that rewrites 30 MB a second passes. Four upgrade one node at a time, and cannot reach their triggers. |
+| The last of those 259 | 5a6cfc80 | Fails: it expects the Python client to work with servers of 0.1.0. They refuse its calls with `invalid_argument` and the name of an unknown field, which does not name the release as the cause. |
+
+The cut of 6,400 cells and the real programs on slow links need more cores, and were not part of this run.
 
 ## The page
 
