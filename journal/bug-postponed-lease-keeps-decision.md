@@ -9,3 +9,6 @@ A unit test reproduces that with the same revision and decision numbers. That th
 **Fix.** A new lease that has less power at once comes with a decision. The same holds where a slowed borrower gets a lease that ends sooner, for which no failing case was constructed.
 
 **Test.** `TestBorrowerWhoseLongerLeaseBeginsLaterGetsANewDecision`.
+
+**A second cause** appeared in a mission on real processes. A job had resumed after a reset in a gap, and 8 s of its reservation remained, although it needed 100 s more. A plan postponed that rest by three minutes and made no decision,
+which matches its rule for a job whose work the ledger counts as done: only padding was taken to be left. A rest of more than 3 s is now postponed with a decision. The test is `TestPostponedJobGetsADecisionAlthoughItsWorkCountsAsDone`.

@@ -372,8 +372,9 @@ func (c *Plan) reviseCandidate(candidate *candidateTask) *ledgerpb.Task {
 		return task
 	}
 	lifecycle.ReplaceProfile(c.now, task, candidate.profile)
-	if lifecycle.ComputeRemainingWork(c.now, task) == 0 {
-		// Only padding was left, and the exit report is on its way.
+	isLongPostponed := len(candidate.profile) > 0 && lifecycle.GetReservationEnd(candidate.task) > c.now+lifecycle.RejectionMargin
+	if lifecycle.ComputeRemainingWork(c.now, task) == 0 && !isLongPostponed {
+		// Only padding was left, and the exit report is on its way. A longer rest may hide work that a reset has undone.
 		return task
 	}
 	if candidate.isDropped {
