@@ -562,3 +562,29 @@ func TestJobWithoutPowerForItsStopSignalAwaitsEnergyQuotaOnItsCell(t *testing.T)
 	expectEqual(t, "phase", s.tasks["job"].Phase, ledger.PhaseActive)
 	expectEqual(t, "epoch", s.tasks["job"].Epoch, 1)
 }
+
+func TestExtendedJobThatForbidsSuspensionIsThrottledForTheSaveTimeOfALease(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("extended", 1500, 10*second, hour, withLongMaxDuration, withoutSuspension, withMinPower(500), onPlatform("p0"))
+	s.submit("job", 300, second, hour, mayOverrun, withoutSuspension, withGracePeriod(2*second), onPlatform("p0"))
+	s.advanceOverruns(longRunTime, 5*second)
+	s.publish("p0-c0", 2000, s.newStep(5200, 1800))
+	s.advanceOverruns(longRunTime, 4900)
+
+	s.advanceOverruns(longRunTime, second)
+
+	s.expectFirstInstanceRunning("job")
+	expectEqual(t, "power of the extended job", s.sumPower("extended"), 1300)
+}
+
+func TestTaskWithSlackDoesNotTakeTheTimeOfAnImminentSave(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("job", 100, second, hour, mayOverrun, asCrashSafeProgram, withMemory(cellMemory), onPlatform("p0"))
+	s.advanceEndless("job", 5*second)
+	s.submit("window", 100, hour, hour+7*second, withMemory(cellMemory), onPlatform("p0"), startingAt(s.now+6*second))
+
+	s.submit("short", 100, 5*second, minute, withMemory(cellMemory), onPlatform("p0"))
+	s.advance(2 * second)
+
+	s.expectSave("job")
+}

@@ -76,7 +76,7 @@ func (p *Planner) delayPlanForSaves(now int64, plan *preemption.Plan, task *ledg
 		delayed := p.newCellPlan(now, cell)
 		delayed.MayAwaitSlot = true
 		if isUninterruptibleOn(task, cell) {
-			delayed.KeepPowerOf(victims, start)
+			delayed.KeptGrants = preemption.ListVictimGrants(now, victims, start)
 			start = now
 		}
 		isFound := delayed.AddTask(task, start, rank, level)
@@ -115,9 +115,9 @@ func (p *Planner) fitAfterSaves(now int64, task *ledgerpb.Task, cell *cellEntry,
 }
 
 // delayProfileForSaves returns profile, a fit of demand on cell, or a later one that gives the leases that it ends their save time.
-// It returns false if the task fits only by shortening a save that is already due, and has the slack to try again after that save.
+// It returns false if the task fits only by shortening a save that has begun or is about to, and has the slack to try again after that save.
 func (p *Planner) delayProfileForSaves(now int64, task *ledgerpb.Task, cell *cellEntry, demand timeline.Demand, profile []timeline.Grant) ([]timeline.Grant, bool) {
-	if p.revocableCount == 0 || isUninterruptibleOn(task, cell) {
+	if p.revocableCount == 0 {
 		return profile, true
 	}
 	victims := p.listVictims(now, task, cell.Cell, profile, nil)
@@ -127,21 +127,32 @@ func (p *Planner) delayProfileForSaves(now int64, task *ledgerpb.Task, cell *cel
 	}
 	profile = slices.Clone(profile)
 	preemption.DelayForSaves(now, task, saveEnd, func(start int64) bool {
-		demand.Start, demand.LatestStart = max(start, profile[0].Start), task.Spec.Deadline-lifecycle.RejectionMargin
-		delayed, isFound := p.fitProfile(now, task, cell, &demand)
+		var delayed []timeline.Grant
+		var isFound bool
+		if isUninterruptibleOn(task, cell) {
+			budget := p.getBudget(now, task, cell).Clone()
+			budget.AddProfile(preemption.ListVictimGrants(now, victims, start))
+			delayed, isFound = p.fitAroundDrains(cell, &budget, &demand, nil)
+		} else {
+			demand.Start, demand.LatestStart = max(start, profile[0].Start), task.Spec.Deadline-lifecycle.RejectionMargin
+			delayed, isFound = p.fitProfile(now, task, cell, &demand)
+		}
 		if isFound {
 			profile = slices.Clone(delayed)
 		}
 		return isFound
 	})
-	dueSaveEnd := preemption.FindSaveEnd(p, now, task, slices.DeleteFunc(victims, func(victim preemption.Victim) bool { return !hasSignalDue(now, victim.Task) }))
+	if isUninterruptibleOn(task, cell) {
+		return profile, true
+	}
+	dueSaveEnd := preemption.FindSaveEnd(p, now, task, slices.DeleteFunc(victims, func(victim preemption.Victim) bool { return !hasSignalDue(saveEnd, victim.Task) }))
 	return profile, profile[0].Start >= dueSaveEnd || now+preemption.ComputeMaxDelay(now, task) < dueSaveEnd
 }
 
-// hasSignalDue reports whether the instance of task, which may be nil, is saving or is about to begin.
-func hasSignalDue(now int64, task *ledgerpb.Task) bool {
+// hasSignalDue reports whether the instance of task, which may be nil, is saving, or begins to by time.
+func hasSignalDue(time int64, task *ledgerpb.Task) bool {
 	signalAt := task.GetEviction().GetSignalAt()
-	return task.GetMove() != nil || signalAt != 0 && signalAt <= now
+	return task.GetMove() != nil || signalAt != 0 && signalAt <= time
 }
 
 // evictsJobBeforeItResumes reports whether victims evict a job that could resume now and then handle its stop signal, but not once task holds the quota.
@@ -229,7 +240,8 @@ func (p *Planner) continueUntilEviction(now int64, task *ledgerpb.Task) bool {
 		demand.Work = min(demand.Work, computeWork(task.Spec, task.Spec.StopGracePeriod+lifecycle.ProfilePadding))
 	}
 	profile, found := p.fitAfterSaves(now, task, cell, demand)
-	if !found || profile[0].Start >= releaseAt || profile[0].Start > now && ledger.FindSegment(task.Reservation, now) != nil {
+	present := lifecycle.AppendGrants(nil, task.Reservation, now)
+	if !found || profile[0].Start >= releaseAt || len(present) > 0 && profile[0].Start > present[0].Start {
 		return false
 	}
 	// The stop signal precedes the end of the reservation, so that must be its first suspension.

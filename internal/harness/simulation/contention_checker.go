@@ -7,6 +7,7 @@ import (
 	"time"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -92,6 +93,10 @@ func (c *contentionChecker) observeTask(old, task *ledgerpb.Task) {
 	if !isLive(old) || old.Spec.Revision != task.Spec.Revision {
 		c.histories[task.Id].feasibleSince = 0
 		c.updateFeasibility(task)
+		// An updated task competes anew.
+		for _, other := range c.histories {
+			other.displacerIDs = slices.DeleteFunc(other.displacerIDs, func(id uint64) bool { return id == task.Id })
+		}
 	}
 	if lent := old.GetNeededPower(); lent != 0 && occupiesMemory(task) && task.Epoch == old.Epoch && (task.NeededPower == 0 || task.NeededPower > lent) {
 		c.histories[task.Id].reclaimedAt = c.shard.cluster.Now()
@@ -260,6 +265,9 @@ func (c *contentionChecker) mayShortenSave(other *ledgerpb.Task, stopped *job) b
 	}
 	history := c.histories[other.Id]
 	hasStartedEarlier := history.instance != nil && (own.instance == nil || history.firstStartedAt < own.firstStartedAt)
+	if history.instance == nil && !ledger.NeedsObject(other.Spec) { // The cell runs such a job without a driver, so it has no instance here.
+		hasStartedEarlier = other.StartedAt != 0 && other.StartedAt < task.StartedAt
+	}
 	mayOutrank := hasLeaseRank || other.Tenant != task.Tenant || isCritical(other) || other.Spec.Priority > task.Spec.Priority || other.Spec.Priority == task.Spec.Priority && hasStartedEarlier
 	end := other.Spec.Deadline
 	if windows := c.shard.cells[other.Cell].GetMaintenanceWindows(); len(windows) > 0 {

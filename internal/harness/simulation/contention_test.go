@@ -195,6 +195,24 @@ func (f contentionFixture) stopFormerLease(evictorID uint64) {
 	f.checkSaveTime(f.job)
 }
 
+// stopJobForSyntheticPeer stops the job for an urgent synthetic task without data, whose first start was at startedAt.
+func (f contentionFixture) stopJobForSyntheticPeer(startedAt int64) {
+	f.job.task.StartedAt = 500
+	f.addTask("beneficiary", "p0-c0", umbrav1.Priority_PRIORITY_STANDARD, 15_000).StartedAt = startedAt
+	f.checkSaveTime(f.job)
+}
+
+// restartJobForUpdatedWindow exhausts the job's restarts, and adds count for the same window after an update of its task.
+func (f contentionFixture) restartJobForUpdatedWindow(count int) {
+	f.restartJobForWindow(5)
+	f.commitRevision("window", func(task *ledgerpb.Task) { task.Spec.Revision++ })
+	for range count {
+		f.shard.recordTask(f.job.task)
+		f.requestStop(f.shard.findTask("window").Id)
+		f.restartJob(1)
+	}
+}
+
 // restartJobAfterReclaim exhausts the job's restarts, and adds one after a competitor has ended its loan with ownerStatus.
 func (f contentionFixture) restartJobAfterReclaim(lease *ledgerpb.Lease, ownerCell string, ownerStatus ledgerpb.Status) {
 	f.restartJob(4)
@@ -272,6 +290,10 @@ func TestContentionCheckerFindsPlantedViolations(t *testing.T) {
 		"extensions leave slack":           {func(f contentionFixture) { f.stopJobForExtendedRestart(20_000) }, "save time:"},
 		"former lease, same evictor":       {func(f contentionFixture) { f.stopFormerLease(2) }, ""},
 		"former lease, another evictor":    {func(f contentionFixture) { f.stopFormerLease(0) }, "save time:"},
+		"earlier synthetic peer":           {func(f contentionFixture) { f.stopJobForSyntheticPeer(400) }, ""},
+		"later synthetic peer":             {func(f contentionFixture) { f.stopJobForSyntheticPeer(600) }, "save time:"},
+		"one more after an update":         {func(f contentionFixture) { f.restartJobForUpdatedWindow(1) }, ""},
+		"two more after an update":         {func(f contentionFixture) { f.restartJobForUpdatedWindow(2) }, "restarts:"},
 		"reclaim from a lease":             {func(f contentionFixture) { f.restartJobAfterReclaim(lease, "p0-c0", started) }, ""},
 		"reclaim from a reservation":       {func(f contentionFixture) { f.restartJobAfterReclaim(nil, "p0-c0", started) }, "restarts:"},
 		"reclaim on another cell":          {func(f contentionFixture) { f.restartJobAfterReclaim(lease, "p0-c1", started) }, "restarts:"},

@@ -64,7 +64,7 @@ func (c *Plan) AddTask(task *ledgerpb.Task, earliestStart int64, rank ledgerpb.R
 			fixed.RemoveGrant(c.getOccupation(candidate))
 		}
 	}
-	fixed.AddProfile(c.keptGrants)
+	fixed.AddProfile(c.KeptGrants)
 	for range maxPreemptionRounds {
 		if !c.fitIncoming(task, fixed, &demand) {
 			return false
@@ -87,13 +87,6 @@ func (c *Plan) AddTask(task *ledgerpb.Task, earliestStart int64, rank ledgerpb.R
 		c.removeIncoming()
 	}
 	return false
-}
-
-// KeepPowerOf makes AddTask leave victims their power until end.
-func (c *Plan) KeepPowerOf(victims []Victim, end int64) {
-	for _, victim := range victims {
-		c.keptGrants = append(c.keptGrants, TruncateProfile(lifecycle.AppendGrants(nil, ledger.GetProfile(victim.Task), c.now), end)...)
-	}
 }
 
 // expectsOverrun reports whether a job on the cell overruns, or is predicted to.

@@ -90,8 +90,8 @@ type Plan struct {
 	isCut bool
 	// MayAwaitSlot lets the incoming task reserve a window on a cell without a vacant slot, so that its victim can save its work.
 	MayAwaitSlot bool
-	// keptGrants is the power of victims that the incoming task leaves to them.
-	keptGrants []timeline.Grant
+	// KeptGrants is the power of victims that the incoming task leaves to them.
+	KeptGrants []timeline.Grant
 	// IgnoresCopies leaves the storage of the incoming task on other cells to the caller.
 	IgnoresCopies bool
 }

@@ -72,6 +72,14 @@ type Victim struct {
 	IsFenced bool
 }
 
+// ListVictimGrants returns the power that victims have from now until end.
+func ListVictimGrants(now int64, victims []Victim, end int64) (grants []timeline.Grant) {
+	for _, victim := range victims {
+		grants = append(grants, TruncateProfile(lifecycle.AppendGrants(nil, ledger.GetProfile(victim.Task), now), end)...)
+	}
+	return grants
+}
+
 // FindSaveEnd returns the time until which task must wait so that each of victims gets its whole save time, or 0 if each does.
 // A suspended job that saves only on its stop signal first needs power. A task waits MinPowerWait for that, or, unless it is critical, as long as the unsaved work took.
 func FindSaveEnd(link Link, now int64, task *ledgerpb.Task, victims []Victim) (saveEnd int64) {
