@@ -39,6 +39,26 @@ The simulation found one bug, in 500 seeds: a lease that was extended into a win
 
 A lease that was renewed for 300 ms had ended before a relay delivered it, once a second for nine hours. A renewal is now padded by up to 3 s.
 
+## Borrowers yield by slack
+
+Under surprise cuts, 3% of the accepted tasks did not finish, against 0.1% with true declarations. A cut postpones the reservations with the most slack, but it took power from the latest leases, whatever their slack.
+Means of three waves with false power on 96 cells, in the evaluator:
+
+| Option | Goodput | Accepted tasks finished | Kept |
+| --- | --- | --- | --- |
+| The latest lease yields first | 0.849 | 0.969 | |
+| A task asks 32 cells for a lease, not 4 | 0.849 | 0.961 | No |
+| A new reservation may not displace a borrower; only a large one may | 0.847; 0.852 | 0.969; 0.968 | No |
+| A small task borrows before it takes a cell that is half free | 0.852 | 0.966 | No |
+| A new lease needs only the job's true draw, from an oracle | 0.838 | 0.948 | No |
+| A suspended job displaces the borrowers that began after it | 0.862 | 0.976 | No |
+| The borrower with the most slack yields first | 0.857 | 0.978 | Yes |
+| And a suspended job displaces those with more slack; with twice its slack | 0.875; 0.874 | 0.988; 0.988 | The second |
+| And only if that slack is a quarter of its own remaining time (chosen); all of it | 0.874; 0.863 | 0.989; 0.983 | The first |
+
+The wrong guess was that large tasks lacked a start, since they are half of the work that expires. Easier starts only added jobs for the next cut to lose.
+The change also raised three small missions from 0.812 to 0.822, without the last rule. Reserved windows gain little: 0.95 are kept, against 0.94.
+
 ## Programs
 
 A program's need is its peak over windows of 100 ms, plus 15%. The sandbox lets a job use 95% of its cap, so a steady job draws 87% of the cap, and one that draws 91% gets everything back. Programs therefore

@@ -46,6 +46,27 @@ Slices of 4,000 jobs from line 30,000 and 60,000 of each log, imported onto 4 ce
   declaration was planned for 1.1 s, later tasks booked the time behind it, and it failed at its deadline. Such a declaration is now reserved whole.
 - **A prediction above the declaration reserves nothing.** That would let a tenant reserve more than its quota counts.
 
+## What a perfect predictor would reach
+
+The evaluator played the slices from jobs 30,000, 45,000, 60,000 and 90,000 of each log, with a planner that was altered to read each job's true run time. One slice varies by up to 0.05 with any change, so these are means.
+
+| The planner knows | HPC2N | RICC |
+| --- | --- | --- |
+| The profiles | 0.931 | 0.824 |
+| The true run time, once the tenant has finished a job | 0.942 | 0.846 |
+| The true run time of every job | 0.944 | 0.881 |
+| The same, and shortens a declaration that fits | 0.954 | 0.895 |
+| Exact declarations | 0.966 | 0.920 |
+
+So no predictor that learns from a tenant's jobs reaches 0.88 on RICC, or comes within 0.03 of exact declarations there. Much of a slice is a burst of one user's jobs of about 1 kW, which arrive before any of them has finished:
+in two slices, such tasks without a prediction expire with 0.18 and 0.20 of the offered work.
+
+| Also tried | Result | Kept |
+| --- | --- | --- |
+| Trials also for a tenant whose similar jobs were all too long, and a second prediction for every task that expires | 0.921 and 0.823 on those slices | No |
+| A trial at the first rejection | 0.836 against 0.828 on seven slices of RICC | No: it is within the noise, and runs honest tasks that cannot finish |
+| A plan of the longest recent run, if that exceeds the declaration | On twelve slices of HPC2N, 0.909 against 0.911, and 0.89 of the overruns finish against 0.86. On a wave in which an eighth of the tenants always declare four fifths: 0.960 against 0.894, and 0.96 against 0.63 | No: it reserves more than the tenant is entitled to, and than its energy quota counts |
+
 ## Storage
 
 Profiles are settings, so snapshots, backups and failovers need no new code. One setting for a tenant would rewrite up to 7 kB at each exit. Sixteen buckets of eight profiles, each evicting its least recently
