@@ -62,6 +62,8 @@ Each restriction answers a loss:
 **On fresh seeds,** days of 64 cells with state (921 to 923) reach 0.738, 0.739 and 0.735, at a goodput of 0.950 to 0.956. One of 640 cells without state (924, on the Iridium orbits) reaches 0.829 at 0.964. A day of 640 cells with state was not run.
 Three waves of 640 cells have a goodput of 0.955 to 0.958 with and without the change; their accuracy rises from 0.80 to 0.87, and their kept windows fall from 0.986 to 0.982.
 
+The nine variants of [the performance page](../docs/performance.md#planning-a-full-fleet), on seeds 401 to 403 at bd5df4da, keep their goodput within 0.006, and gain 0.05 to 0.44 of accuracy. One `stampede` keeps only 0.91 of its reserved windows, where 0.3.0 kept 0.95; we did not find why.
+
 **The price** is decisions: 3.5 a task over a day in place of 1.9, and 2.6 in the wave in place of 2.4. The planner's time a task rose by about a tenth, which is within the noise of a busy host, and a busy planner skips the search.
 The mean time to start falls by 8% to 32%.
 

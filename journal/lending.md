@@ -59,6 +59,9 @@ Means of three waves with false power on 96 cells, in the evaluator:
 The wrong guess was that large tasks lacked a start, since they are half of the work that expires. Easier starts only added jobs for the next cut to lose.
 The change also raised three small missions from 0.812 to 0.822, without the last rule. Reserved windows gain little: 0.95 are kept, against 0.94.
 
+On fresh seeds (951 to 953, 192 cells), the evaluator reaches 0.871, 0.889 and 0.879, against 0.847, 0.858 and 0.855. Real processes on 48 cells, which shared two cores and kept their data in tmpfs, reach
+0.868, 0.875 and 0.895 on seeds 912, 941 and 942; seed 912 had 0.846 just before the change. They finish 0.991 to 0.998 of the accepted tasks, and keep 0.973, 0.971 and 0.925 of the windows. Every promise held. No idle machine was free for 640 cells.
+
 ## Programs
 
 A program's need is its peak over windows of 100 ms, plus 15%. The sandbox lets a job use 95% of its cap, so a steady job draws 87% of the cap, and one that draws 91% gets everything back. Programs therefore

@@ -55,7 +55,7 @@ A slice has 4,000 jobs on 4 cells: for 400 s on real processes, and for 2 hours 
 
 **Guards.** Pipelines and sensors finished at least 0.999 of their accepted tasks on real processes, and kept every window. With false power and only forecast limits, the evaluator kept 0.981 to 1.000 of the windows,
 and finished 0.986 to 0.998 of the accepted tasks, which include those on leases. With surprise cuts, real processes on 48 cells kept 0.939 to 0.974, and finished 0.961 to 0.989, and 0.994 to 1.000 of the critical ones.
-Tasks of 900 W and more finish only 0.22 to 0.29 of their work there, against 0.82 to 0.86 for the smallest. Nothing here tests whether a false declaration gains its tenant anything.
+Tasks of 900 W and more finish only 0.22 to 0.29 of their work there, against 0.82 to 0.86 for the smallest. What a false declaration gains was [measured later](incentives.md).
 One run on 640 cells [violated P1](bug-postponed-lease-keeps-decision.md).
 
 ## What prevents the rest
@@ -66,8 +66,8 @@ One run on 640 cells [violated P1](bug-postponed-lease-keeps-decision.md).
   is within a factor of 2 for more than half of that log's jobs.
 - **Overruns.** In the slice with 0.694, 57 jobs failed after their reservations had been extended. Their causes were not examined further.
 - **False power.** Surprise cuts cost it: with forecast limits it reaches 0.90. On 384 cells, 0.119 of the budget is reserved and not drawn, 0.078 is free while tasks wait, and 0.037 is drawn by jobs that do not finish, against a bound of 0.843.
-  Planning takes 1 to 2 ms a task.
-- **Estimates.** Nothing changed them. A wait for the next suitable exit is about exponential, and [no figure is within a quarter of more than a fifth of such waits](honest-windows.md#tasks-that-run-for-hours).
+  Planning takes 1 to 2 ms a task. [Ordering the borrowers by slack](lending.md#borrowers-yield-by-slack) later gained 0.025.
+- **Estimates.** Nothing had changed them; the planner now [keeps them](honest-windows.md#keeping-the-estimate). A wait for the next suitable exit is about exponential, and [no figure is within a quarter of more than a fifth of such waits](honest-windows.md#tasks-that-run-for-hours).
 
 ## Runs that were starved of CPU time
 
