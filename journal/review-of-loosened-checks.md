@@ -145,3 +145,4 @@ The same tester read these changes of other authors.
 
 The tester loosened one check itself, which the lead approved. The audit's `device_use` ended a use at the cell's event of the exit, which follows the storing of the result, in one run by 1.8 s.
 It now ends at the commit that shows `STORING`. So it relies on the cell's report of the job's end, and would miss one that comes too early.
+| The resumption in `TestDrainOfAPostponedJobDiscardsNoWorkOnceItResumes` is a minute later (482a0f85) | As strict. A drain now waits for an earlier one, which has its own test. |
