@@ -17,6 +17,7 @@ NOTICE_SECONDS = 8
 GAP_SECONDS = 24
 LINK_BITS_PER_SECOND = 10**9
 COHORT_TIMEOUT_SECONDS = 90
+WORKER_STEP_COUNT = 40
 
 
 def equip_fleet(cluster: Cluster) -> None:
@@ -71,7 +72,7 @@ class GapInjector(LinkInjector):
         request |= {"startTime": gap.format_time(0), "duration": f"{gap.end - gap.start:.3f}s"}
         self.client.call_with_retries(OPERATOR, "SimulatorService/InjectLink", request)
 
-    def build_cohort(self, gap: Gap, prefix: str) -> dict[str, Json]:
+    def build_cohort(self, gap: Gap, prefix: str, workers_result: str) -> dict[str, Json]:
         """Returns the specs of jobs that run across the gap or start in it, by name."""
 
         def build_spec(name: str, job: str, start_offset_seconds: float | None, **fields: object) -> Json:
@@ -96,9 +97,8 @@ class GapInjector(LinkInjector):
         specs["running"]["labels"]["step_count"] = specs["running"]["exec"]["env"]["STEP_COUNT"] = "60"
         for name in ("cancelled", "punctual"):
             specs[name]["labels"]["role"] = name
-        result = compute_undisturbed_result("explicit", 40)
-        workers = self.workload.build_program_spec("workers-local", WORKER_SCRIPT, 20, [result])
-        environment = {"PROGRAM": "explicit", "STEP_COUNT": "40", "STEP_SECONDS": "0.3"}
+        workers = self.workload.build_program_spec("workers-local", WORKER_SCRIPT, 20, [workers_result])
+        environment = {"PROGRAM": "explicit", "STEP_COUNT": str(WORKER_STEP_COUNT), "STEP_SECONDS": "0.3"}
         workers["exec"]["env"] = environment | {"CHECKPOINT": "umbra job checkpoint --local"}
         specs["workers"] = build_spec("workers", "synthetic", 1, synthetic=None) | workers
         specs["workers"]["priority"] = "PRIORITY_CRITICAL"
@@ -113,13 +113,15 @@ class GapInjector(LinkInjector):
         The planned start and end differ from the true ones by plan_offsets, in seconds. The checks read facts:
         is_undisturbed means that no other fault falls into the gap, and keeps_jobs that none takes a job from its disk.
         """
+        # The first call runs the program, which can take longer than the notice.
+        workers_result = compute_undisturbed_result("explicit", WORKER_STEP_COUNT)
         start = time.time() + NOTICE_SECONDS
         gap = Gap(self.random.sample(self.platforms, platform_count), start, start + GAP_SECONDS)
         if plan_offsets:
             self.plan_gap(gap.platforms, "groundLink", gap.start + plan_offsets[0], gap.end + plan_offsets[1])
         self.break_link(gap, "GROUND")
         prefix = f"gap-{next(self.workload.request_numbers)}"
-        for name, spec in self.build_cohort(gap, prefix).items():
+        for name, spec in self.build_cohort(gap, prefix, workers_result).items():
             gap.request_ids[name] = f"{prefix}-{name}"
             self.workload.submit_task(TENANTS[0], gap.request_ids[name], spec)
         sleep_until(gap.start + 3)
