@@ -142,7 +142,8 @@ The same tester read these changes of other authors.
 | A new move counts as a gain of a reservation (bab3aad1) | Approved by reading, since the moving task must still be urgent and share the budget. It had no planted case. |
 | The later window of `TestTaskThatFitsOnlyALittleLaterWaitsThatLongForASave` has no slack (bab3aad1) | As strict. A window with slack is now shifted, and has its own test. |
 | A late registration no longer excuses a discarded result (59da8011) | Stricter. |
+| The resumption in `TestDrainOfAPostponedJobDiscardsNoWorkOnceItResumes` is a minute later (482a0f85) | As strict. A drain now waits for an earlier one, which has its own test. |
+| A synthetic job without data is ordered by its first start, and an updated task explains one more restart (bd5df4da) | Approved. Each has a planted violation beside it. |
 
 The tester loosened one check itself, which the lead approved. The audit's `device_use` ended a use at the cell's event of the exit, which follows the storing of the result, in one run by 1.8 s.
 It now ends at the commit that shows `STORING`. So it relies on the cell's report of the job's end, and would miss one that comes too early.
-| The resumption in `TestDrainOfAPostponedJobDiscardsNoWorkOnceItResumes` is a minute later (482a0f85) | As strict. A drain now waits for an earlier one, which has its own test. |
