@@ -65,4 +65,6 @@ It also found that a gap can deliver the registration of a dead process after it
 | The agent stores its earlier boot IDs, and sends them | Not built. It needs a stored field, and a sync before each registration. |
 | A boot ID is the process's start time, and a lower one is refused while the cell is responsive | Chosen. An agent whose clock was set back waits 3 s. An upgrade stops every agent, so the random IDs of earlier releases delay none. A leader that has had no heartbeat of the successor yet still accepts the late registration. |
 
+In ground seed 8003580, two rollbacks overlapped: the first removed a result, the process that then started registered, and the second returned the result. The rule now ignores a disk that was rolled back after the registered process began.
+
 In seed 6100678 the checker was wrong. A pause delayed the first response of a session, which set the simulated agent's clock 8 s back between its decision to start a job and the start. The true time was after the earliest start.

@@ -42,10 +42,11 @@ type agent struct {
 	roundTrip         roundtrip.Estimator
 }
 
-// drawBootID returns the present time, with random low bits that distinguish the processes of one instant.
+// bootIDRandomBitCount is the number of low bits that distinguish the processes of one instant. The others are its time.
+const bootIDRandomBitCount = 16
+
 func (w *fleetWorkload) drawBootID() uint64 {
-	const randomBitCount = 16
-	return uint64(w.Now())<<randomBitCount | w.Random.Uint64()>>(64-randomBitCount)
+	return uint64(w.Now())<<bootIDRandomBitCount | w.Random.Uint64()>>(64-bootIDRandomBitCount)
 }
 
 func startAgent(c *cell) *agent {

@@ -29,6 +29,8 @@ type cellDisk struct {
 	// isLowOnSpace leaves less room than a job may use. No sync ends before stalledUntil.
 	isLowOnSpace bool
 	stalledUntil time.Duration
+	// rolledBackAt is when an image last replaced the content, or 0.
+	rolledBackAt time.Duration
 }
 
 // storedVersion is one cell's copy of a version.

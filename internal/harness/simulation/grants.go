@@ -42,6 +42,7 @@ func (c *cell) injectRollback(time.Duration) func() {
 	return func() {
 		c.crash()
 		disk.objects, disk.exits, disk.schedule, disk.scheduleClockOffset = objects, exits, schedule, clockOffset
+		disk.rolledBackAt = c.fleet.Now()
 		for id, versions := range objects {
 			for _, version := range versions {
 				c.shard.recordCopy(id, version.content, c.name)

@@ -40,7 +40,9 @@ func (l *ledgerChecker) hasSavedSuccess(task *ledgerpb.Task) bool {
 	disk, agent := l.findDisk(task.Cell), l.cells[task.Cell].GetAgent()
 	exit := disk.exits[task.Id]
 	isSuccess := exit.GetInstance().GetEpoch() == task.Epoch && exit.Point == nil && exit.ExitCode == 0 && exit.Failure == "" && !exit.Interrupted
-	return isSuccess && agent.GetDiskId() == disk.id && agent.GetAddress() == task.Cell
+	// Of two overlapping rollbacks, the second can return an exit that the registered process never saw.
+	isSameContent := uint64(disk.rolledBackAt) <= agent.GetBootId()>>bootIDRandomBitCount
+	return isSuccess && isSameContent && agent.GetDiskId() == disk.id && agent.GetAddress() == task.Cell
 }
 
 // hasLostProducer reports whether stage was dispatched behind an instance that is fenced, or has ended without success, by the end of the last transaction.
