@@ -8,6 +8,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 )
 
 // longRunTime is a run time that no job of these tests reaches.
@@ -586,5 +587,38 @@ func TestTaskWithSlackDoesNotTakeTheTimeOfAnImminentSave(t *testing.T) {
 	s.submit("short", 100, 5*second, minute, withMemory(cellMemory), onPlatform("p0"))
 	s.advance(2 * second)
 
+	s.expectSave("job")
+}
+
+func TestExtendedJobBehindTwoCriticalWindowsGetsItsStopSignal(t *testing.T) {
+	for timeout := int64(24 * second); timeout <= 38*second; timeout += 2 * second {
+		t.Run(fmt.Sprint("timeout=", timeout), func(t *testing.T) {
+			s := newTestShard(t, 3, 1)
+			s.submit("job", 600, 15*second, hour, withLongMaxDuration, withGracePeriod(6*second), withMemory(cellMemory), onPlatform("p0"))
+			s.advance(11 * second)
+			s.submit("second/first", 1500, 7*second, 30*second, asCritical, withMemory(cellMemory), onPlatform("p0"), startingAt(s.now+4200))
+			s.submit("third/second", 1500, 6*second, timeout, asCritical, withMemory(cellMemory), onPlatform("p0"), startingAt(s.now+4200))
+
+			for end := s.now + 25*second; s.now < end && s.tasks["job"].Move == nil; {
+				s.advanceOverruns(longRunTime, 50)
+			}
+
+			s.expectSave("job")
+			expectEqual(t, "epoch", s.tasks["job"].Epoch, 1)
+		})
+	}
+}
+
+func TestWindowWaitsForTheSaveOfAnEvictedJobThatWasExpectedToFinish(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	job := s.submit("job", 100, 10*second, hour, asBatch, withLongMaxDuration, asCrashSafeProgram, withMemory(cellMemory), onPlatform("p0"))
+	window := s.submit("window", 100, minute, hour, withMemory(cellMemory), onPlatform("p0"), startingAt(job.Reservation[0].End))
+	evicted := lifecycle.CopyTask(job)
+	preemption.ScheduleEviction(evicted, preemption.Claim{Cause: preemption.CausePreemption, BeneficiaryID: window.Id})
+	require.NoError(t, s.planner.committer.CommitTasks(s.now, evicted))
+
+	s.advanceOverruns(longRunTime, 17*second)
+
+	expectEqual(t, "epoch", s.tasks["job"].Epoch, 1)
 	s.expectSave("job")
 }

@@ -225,7 +225,14 @@ func (p *Planner) followEviction(now int64, task *ledgerpb.Task) bool {
 // one uninterrupted run that ends by that eviction. It does so, and returns true, only if that extends the reservation.
 func (p *Planner) continueUntilEviction(now int64, task *ledgerpb.Task) bool {
 	releaseAt, cell := preemption.GetReleaseTime(task), p.fleet.cells.Get(task.Cell)
-	if releaseAt >= task.Spec.Deadline || lifecycle.IsImmediate(max(now, lifecycle.GetReservationEnd(task)), releaseAt) || task.Move != nil {
+	if releaseAt == Never {
+		return false
+	}
+	present, presentEnd := getProfileUntilRelease(now, task), now
+	if len(present) > 0 {
+		presentEnd = getEnd(present)
+	}
+	if releaseAt >= task.Spec.Deadline || lifecycle.IsImmediate(presentEnd, releaseAt) || task.Move != nil {
 		return false
 	}
 	if _, isBlocked := p.checkQuota(task, p.getTenant(task.Tenant)); isBlocked {
@@ -234,13 +241,12 @@ func (p *Planner) continueUntilEviction(now int64, task *ledgerpb.Task) bool {
 	demand := p.newCellDemand(now, task, cell)
 	demand.End, demand.Work = task.Spec.Deadline, min(demand.Work, computeWork(task.Spec, releaseAt-now))
 	if p.isAwaitedToSave(now, task) {
-		if lifecycle.GetReservationEnd(task) >= now+task.Spec.StopGracePeriod {
+		if presentEnd >= now+task.Spec.StopGracePeriod {
 			return false
 		}
 		demand.Work = min(demand.Work, computeWork(task.Spec, task.Spec.StopGracePeriod+lifecycle.ProfilePadding))
 	}
 	profile, found := p.fitAfterSaves(now, task, cell, demand)
-	present := lifecycle.AppendGrants(nil, task.Reservation, now)
 	if !found || profile[0].Start >= releaseAt || len(present) > 0 && profile[0].Start > present[0].Start {
 		return false
 	}
@@ -251,12 +257,17 @@ func (p *Planner) continueUntilEviction(now int64, task *ledgerpb.Task) bool {
 			runEnd = grant.End
 		}
 	}
-	if runEnd <= lifecycle.GetReservationEnd(task) {
+	if runEnd <= presentEnd {
 		return false
 	}
 	lifecycle.ReplaceProfile(now, task, preemption.TruncateProfile(profile, min(runEnd, releaseAt)))
 	lifecycle.DecideTask(now, task, preemption.GetClaim(task).Report)
 	return true
+}
+
+// getProfileUntilRelease returns the part of the task's reservation that its scheduled eviction leaves it from now on. An earlier window can advance that eviction.
+func getProfileUntilRelease(now int64, task *ledgerpb.Task) []timeline.Grant {
+	return preemption.TruncateProfile(lifecycle.AppendGrants(nil, task.Reservation, now), preemption.GetReleaseTime(task))
 }
 
 // isAwaitedToSave reports whether the beneficiary of the task's scheduled eviction may be waiting only for its job to handle
@@ -269,7 +280,7 @@ func (p *Planner) isAwaitedToSave(now int64, task *ledgerpb.Task) bool {
 
 // resumeForSave gives old, if it is a suspended job for which isAwaitedToSave holds, the power for its grace period by postponing others. It reports whether it has.
 func (p *Planner) resumeForSave(now int64, old *ledgerpb.Task) bool {
-	if !ledger.HasScheduledEviction(old) || old.Lease != nil || old.Move != nil || lifecycle.GetReservationEnd(old) > now || !p.isAwaitedToSave(now, old) {
+	if !ledger.HasScheduledEviction(old) || old.Lease != nil || old.Move != nil || len(getProfileUntilRelease(now, old)) > 0 || !p.isAwaitedToSave(now, old) {
 		return false
 	}
 	cell := p.fleet.cells.Get(old.Cell)

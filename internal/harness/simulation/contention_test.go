@@ -136,6 +136,19 @@ func (f contentionFixture) stopLeaseForShortStart(deadline int64) {
 	f.checkSaveTime(f.job)
 }
 
+// stopLeaseForFinishedMove is stopLeaseForShortStart for a task that begins to move to the job's cell.
+func (f contentionFixture) stopLeaseForFinishedMove(deadline int64) {
+	f.job.task.Lease, f.job.task.Status = &ledgerpb.Lease{}, ledgerpb.Status_STATUS_STARTED
+	old := f.startCompetitor("p0-c1", deadline)
+	moving := proto.CloneOf(old)
+	moving.Move = &ledgerpb.Move{Target: "p0-c0"}
+	f.observeTask(old, moving)
+	f.shard.recordTask(moving)
+	f.requestStop(0)
+	f.commitRevision("competitor", func(task *ledgerpb.Task) { task.Status = ledgerpb.Status_STATUS_SUCCEEDED })
+	f.checkSaveTime(f.job)
+}
+
 // stopLeaseForMove stops the job, a lease, beside a task that moves to its cell.
 func (f contentionFixture) stopLeaseForMove(deadline int64) {
 	f.job.task.Lease = &ledgerpb.Lease{}
@@ -294,6 +307,8 @@ func TestContentionCheckerFindsPlantedViolations(t *testing.T) {
 		"later synthetic peer":             {func(f contentionFixture) { f.stopJobForSyntheticPeer(600) }, "save time:"},
 		"one more after an update":         {func(f contentionFixture) { f.restartJobForUpdatedWindow(1) }, ""},
 		"two more after an update":         {func(f contentionFixture) { f.restartJobForUpdatedWindow(2) }, "restarts:"},
+		"finished move was urgent":         {func(f contentionFixture) { f.stopLeaseForFinishedMove(15_000) }, ""},
+		"finished move could wait":         {func(f contentionFixture) { f.stopLeaseForFinishedMove(60_000) }, "save time:"},
 		"reclaim from a lease":             {func(f contentionFixture) { f.restartJobAfterReclaim(lease, "p0-c0", started) }, ""},
 		"reclaim from a reservation":       {func(f contentionFixture) { f.restartJobAfterReclaim(nil, "p0-c0", started) }, "restarts:"},
 		"reclaim on another cell":          {func(f contentionFixture) { f.restartJobAfterReclaim(lease, "p0-c1", started) }, "restarts:"},

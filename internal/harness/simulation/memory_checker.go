@@ -58,7 +58,7 @@ func restatesEviction(old, task *ledgerpb.Task) bool {
 	return old.GetEviction().GetTakesFootprint() && task.Decision.Reason == preempted && task.Cell == old.Cell
 }
 
-// isExtendedUntilEviction reports whether task only restates that it was preempted, with at least the power of old at every future time.
+// isExtendedUntilEviction reports whether task only restates that it was preempted, with at least the power of old at every future time before its release.
 func (l *ledgerChecker) isExtendedUntilEviction(old, task *ledgerpb.Task) bool {
 	if !restatesEviction(old, task) {
 		return false
@@ -70,7 +70,7 @@ func (l *ledgerChecker) isExtendedUntilEviction(old, task *ledgerpb.Task) bool {
 				coveredUntil = max(coveredUntil, successor.End)
 			}
 		}
-		if coveredUntil < segment.End {
+		if coveredUntil < min(segment.End, old.Eviction.ReleaseAt) {
 			return false
 		}
 	}
