@@ -609,7 +609,7 @@ func TestExtendedJobBehindTwoCriticalWindowsGetsItsStopSignal(t *testing.T) {
 	}
 }
 
-func TestWindowWaitsForTheSaveOfAnEvictedJobThatWasExpectedToFinish(t *testing.T) {
+func TestWindowDoesNotEvictAJobThatWasExpectedToFinishWithoutASave(t *testing.T) {
 	s := newTestShard(t, 3, 1)
 	job := s.submit("job", 100, 10*second, hour, asBatch, withLongMaxDuration, asCrashSafeProgram, withMemory(cellMemory), onPlatform("p0"))
 	window := s.submit("window", 100, minute, hour, withMemory(cellMemory), onPlatform("p0"), startingAt(job.Reservation[0].End))
@@ -620,5 +620,4 @@ func TestWindowWaitsForTheSaveOfAnEvictedJobThatWasExpectedToFinish(t *testing.T
 	s.advanceOverruns(longRunTime, 17*second)
 
 	expectEqual(t, "epoch", s.tasks["job"].Epoch, 1)
-	s.expectSave("job")
 }

@@ -257,6 +257,9 @@ func (r *reconciliation) allotFootprint(o *occupant) {
 	}
 	r.vacancy = r.vacancy.Minus(footprint)
 	r.budget.Add(r.now, o.releaseAt, footprint)
+	if task.Lease == nil && task.Move == nil && lifecycle.ComputeUncoveredWork(task) == 0 && lifecycle.GetReservationEnd(task) <= o.releaseAt {
+		o.releaseAt = timeline.Forever // The job is planned to exit in time, so it would get no signal. The window awaits it like any predecessor.
+	}
 }
 
 // findWindowClaim returns the start and the claim of the first window that needs the footprint of task and may take it.

@@ -41,8 +41,7 @@ func (r *reconciliation) listShortSaves(state *ledger.State, link Link) (saves [
 		save := shortSave{occupant: o}
 		// A renewal gains anything at the cost of a reservation only for a suspended job whose eviction would discard work.
 		needsResumption := lifecycle.GetReservationEnd(old) <= r.now && lifecycle.GetReservationEnd(task) > r.now && o.releaseAt != timeline.Forever && HasUnsavedWork(old)
-		wasExpectedToFinish := old.Lease == nil && lifecycle.ComputeUncoveredWork(old) == 0 && lifecycle.ComputeUncoveredWork(task) > 0
-		if o.releaseAt != GetReleaseTime(old) || needsResumption || wasExpectedToFinish {
+		if o.releaseAt != GetReleaseTime(old) || needsResumption {
 			end := min(start+ComputeSaveTime(link, task, stateBytes), task.Spec.Deadline)
 			if old.Move != nil && task.Move != nil {
 				end = min(end, GetReleaseTime(old)) // A signal cannot be undone.
