@@ -209,3 +209,14 @@ func TestMoveFromACellWithoutItsSensorDoesNotWaitForPower(t *testing.T) {
 
 	expectEqual(t, "move", s.describeMove("a"), discardingMove)
 }
+
+func TestJobAwaitsAResumptionThatPrecedesAMaintenance(t *testing.T) {
+	s := newShardWithUnsavedJob(t, hour)
+	s.publish("p0-c0", 300, s.newStep(20*second, 2000))
+	s.scheduleMaintenance("p0-c0", 30*second, second)
+
+	s.advance(19 * second)
+	expectEqual(t, "move before the resumption", s.describeMove("a"), noMove)
+	s.advance(10 * second)
+	expectEqual(t, "move after the resumption", s.describeMove("a"), savingMove)
+}

@@ -37,6 +37,11 @@ func newRunningTask(id uint64, requestID string) *ledgerpb.Task {
 	}
 }
 
+// endReservationAtWindow gives victim, whose job needs duration, no eviction and a reservation until window begins.
+func endReservationAtWindow(victim, window *ledgerpb.Task, duration int64) {
+	victim.Reservation, victim.Eviction, victim.Spec.Duration = []*ledgerpb.Segment{{End: window.Reservation[0].Start, Power: 1}}, nil, duration
+}
+
 func TestCheckerExemptsOnlyTheVictimOfARenewedWindow(t *testing.T) {
 	for name, test := range map[string]struct {
 		edit        func(victim, window *ledgerpb.Task)
@@ -45,9 +50,9 @@ func TestCheckerExemptsOnlyTheVictimOfARenewedWindow(t *testing.T) {
 		"eviction for the window":     {func(_, _ *ledgerpb.Task) {}, false},
 		"eviction for another task":   {func(victim, _ *ledgerpb.Task) { victim.Eviction.BeneficiaryId = 9 }, true},
 		"eviction for a later window": {func(victim, _ *ledgerpb.Task) { victim.Eviction.BeneficiaryId = 3 }, true},
-		"eviction for an earlier one": {func(victim, window *ledgerpb.Task) {
-			victim.Eviction.BeneficiaryId, window.Reservation[0].Start = 3, 2_000
-		}, false},
+		"eviction for an earlier one": {func(victim, _ *ledgerpb.Task) { victim.Eviction.BeneficiaryId = 4 }, false},
+		"loss of the reserve alone":   {func(victim, window *ledgerpb.Task) { endReservationAtWindow(victim, window, 500) }, false},
+		"loss of covered work":        {func(victim, window *ledgerpb.Task) { endReservationAtWindow(victim, window, 501) }, true},
 		"loss of power alone":         {func(victim, _ *ledgerpb.Task) { victim.Eviction.TakesFootprint = false }, true},
 		"window without a decision":   {func(_, window *ledgerpb.Task) { window.Decision.Version-- }, true},
 		"ordinary window":             {func(_, window *ledgerpb.Task) { window.Spec.Priority = umbrav1.Priority_PRIORITY_STANDARD }, true},
@@ -56,9 +61,10 @@ func TestCheckerExemptsOnlyTheVictimOfARenewedWindow(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			old := newRunningTask(2, "window")
 			old.Status, old.Phase, old.Spec.Priority = ledgerpb.Status_STATUS_PENDING, ledgerpb.Phase_PHASE_RESERVED, umbrav1.Priority_PRIORITY_CRITICAL
-			other := newRunningTask(3, "other")
-			other.Status, other.Phase, other.Reservation[0].Start = old.Status, old.Phase, 1_000
-			checker, tasks := newCheckerWithTasks(newRunningTask(1, "victim"), old, other)
+			later, earlier := newRunningTask(3, "later"), newRunningTask(4, "earlier")
+			later.Status, later.Phase, earlier.Status, earlier.Phase = old.Status, old.Phase, old.Status, old.Phase
+			old.Reservation[0].Start, later.Reservation[0].Start = 500, 1_000
+			checker, tasks := newCheckerWithTasks(newRunningTask(1, "victim"), old, later, earlier)
 			victim, window := tasks[0], tasks[1]
 			victim.Reservation, victim.Eviction = nil, &ledgerpb.Eviction{BeneficiaryId: window.Id, TakesFootprint: true}
 			victim.Decision, window.Decision.Version = &ledgerpb.Decision{Version: 2, Reason: umbrav1.ReasonCode_REASON_CODE_PREEMPTED}, 2

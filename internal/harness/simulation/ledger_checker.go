@@ -199,6 +199,7 @@ func (l *ledgerChecker) checkPreemptions(transaction *ledgerpb.Transaction) {
 		case task.Move != nil && old.GetMove() == nil:
 			gainedCells[task.Move.Target] = true
 		case task.Eviction.GetTakesFootprint() && l.isEvictedForRenewedWindow(transaction, old.GetCell(), task.Eviction.BeneficiaryId):
+		case isPreempted && l.losesOnlyReserve(transaction, task):
 		case l.isMemoryEviction(old, task, hadReservation):
 			evictedTasks = append(evictedTasks, old)
 		case l.isExtendedUntilEviction(old, task):
@@ -227,6 +228,16 @@ func (l *ledgerChecker) isEvictedForRenewedWindow(transaction *ledgerpb.Transact
 	isWindow := beneficiary.GetPhase() == ledgerpb.Phase_PHASE_RESERVED && beneficiary.Cell == cellName
 	return slices.ContainsFunc(l.listRenewedWindows(transaction, cellName), func(renewed *ledgerpb.Task) bool {
 		return renewed.Id == beneficiaryID || isWindow && beneficiary.Reservation[0].Start < renewed.Reservation[0].Start
+	})
+}
+
+// losesOnlyReserve reports whether the reservation of task ends as a renewed window begins, and still covers its work, so that it needs no eviction.
+func (l *ledgerChecker) losesOnlyReserve(transaction *ledgerpb.Transaction, task *ledgerpb.Task) bool {
+	if len(task.Reservation) == 0 || task.Eviction != nil || ledger.EstimateWorkDone(task, task.Spec.Deadline) < ledger.ComputeTotalWork(task) {
+		return false
+	}
+	return slices.ContainsFunc(l.listRenewedWindows(transaction, task.Cell), func(renewed *ledgerpb.Task) bool {
+		return renewed.Reservation[0].Start == task.Reservation[len(task.Reservation)-1].End
 	})
 }
 

@@ -48,7 +48,7 @@ func (m *Manager) handleLackOfPower(now int64, old *ledgerpb.Task) *ledgerpb.Res
 
 // mayAwaitPower reports whether a suspended job should wait for its power instead of restarting elsewhere from its last checkpoint.
 // It waits until [lifecycle.ComputeWaitEnd], or for a covering profile that resumes it within maxResumptionWait,
-// and for at most half of the time that a maintenance leaves.
+// and for at most half of the time that a maintenance leaves, unless that profile lets it save before the maintenance, or the maintenance has begun.
 // If a restart would miss its deadline, only the wait can help it. A job on a faulty cell does not wait.
 func (m *Manager) mayAwaitPower(now int64, task *ledgerpb.Task) bool {
 	cell := m.state.Cell(task.Cell).Record
@@ -65,10 +65,15 @@ func (m *Manager) mayAwaitPower(now int64, task *ledgerpb.Task) bool {
 		}
 	}
 	transferTime := m.replicas.EstimateTransferTime(task.Cell, m.EstimateMoveBytes(task))
-	if windows := cell.MaintenanceWindows; len(windows) > 0 && 2*now >= suspendedAt+windows[0].Start-signalledTransferFactor*transferTime {
-		return false
+	awaitsResumption := resumeAt <= now+maxResumptionWait && lifecycle.ComputeUncoveredWork(task) == 0 && lifecycle.EstimateLostWork(now, task, lifecycle.InterruptionMove) > 0
+	if windows := cell.MaintenanceWindows; len(windows) > 0 {
+		latestSaveEnd := windows[0].Start - signalledTransferFactor*transferTime
+		gainsByLeaving := !awaitsResumption || now < windows[0].Start && resumeAt+task.Spec.StopGracePeriod > latestSaveEnd
+		if gainsByLeaving && 2*now >= suspendedAt+latestSaveEnd {
+			return false
+		}
 	}
-	if resumeAt <= now+maxResumptionWait && lifecycle.ComputeUncoveredWork(task) == 0 && lifecycle.EstimateLostWork(now, task, lifecycle.InterruptionMove) > 0 {
+	if awaitsResumption {
 		return true
 	}
 	dropped := lifecycle.CopyTask(task)
