@@ -167,7 +167,7 @@ func (p *Planner) listQuotaExpiries(transaction *ledgerpb.Transaction, owner *te
 		for _, task := range tasks {
 			use := timeline.Grant{Start: now, End: lifecycle.GetReservationEnd(task), Load: timeline.Load{Power: task.Spec.Power}}
 			_, time := budget.FindShortfall(use)
-			if old := p.state.Task(task.Id); !takesQuota && isSaveDue(now, old) {
+			if old := p.state.Task(task.Id); !takesQuota && (isSaveDue(now, old) || task.Move != nil) {
 				time = max(time, lifecycle.GetReservationEnd(old))
 			}
 			if time < use.End {

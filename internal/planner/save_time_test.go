@@ -621,3 +621,17 @@ func TestWindowDoesNotEvictAJobThatWasExpectedToFinishWithoutASave(t *testing.T)
 
 	expectEqual(t, "epoch", s.tasks["job"].Epoch, 1)
 }
+
+func TestLeaseKeepsItsPowerInTheSaveThatALoweredQuotaBegins(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.setQuota(&pb.Quota{Tenant: "default", RunningPower: 2000 * watt})
+	s.submit("other", 600, 10*minute, hour)
+	s.submit("job", 600, second, hour, mayOverrun, withoutSuspension, withGracePeriod(2*second))
+	s.advanceEndless("job", 5*second)
+
+	s.setQuota(&pb.Quota{Tenant: "default", RunningPower: 1000 * watt})
+	s.advance(second)
+
+	s.expectSave("job")
+	expectEqual(t, "power of the saving job", s.sumPower("job"), 600)
+}
