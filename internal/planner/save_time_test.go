@@ -624,7 +624,6 @@ func TestWindowDoesNotEvictAJobThatWasExpectedToFinishWithoutASave(t *testing.T)
 
 func TestLeaseKeepsItsPowerInTheSaveThatALoweredQuotaBegins(t *testing.T) {
 	s := newTestShard(t, 3, 1)
-	s.setQuota(&pb.Quota{Tenant: "default", RunningPower: 2000 * watt})
 	s.submit("other", 600, 10*minute, hour)
 	s.submit("job", 600, second, hour, mayOverrun, withoutSuspension, withGracePeriod(2*second))
 	s.advanceEndless("job", 5*second)

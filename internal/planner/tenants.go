@@ -216,6 +216,11 @@ func (p *Planner) observeQuotas(change *ledger.Change) {
 	}
 	if isIndexIncomplete {
 		p.indexQuotaHolders()
+		for _, name := range names {
+			if owner := p.tenants.byName.Get(name); owner != nil {
+				p.tenants.markUnderShare(owner) // Its leases are known only now.
+			}
+		}
 	}
 	p.noteUnbalancedShares(names)
 }
