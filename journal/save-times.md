@@ -125,6 +125,26 @@ The save-time check also missed several kinds of urgent evictor, such as an arri
 **Wrong steps.** The first form let every renewal of a lease count as a save, so a lease pushed the next reservation back by its grace period twice a second. Shifting the provisional reservation
 of a restarted overrun made two overruns displace each other. A fill kept cursors to windows that a start had just shifted, and panicked.
 
+**Measured.** The simulated job has since stopped saving work that it had not responded for, so the check is stricter than in the table above. Of 20,000 contention seeds from 9,500,000, 20 failed at 0d8311fd, and 12 of those still fail at ac9d0187:
+
+| Class | Seeds, less 9,500,000 |
+| --- | --- |
+| A job moves with less than its grace period of power left (`booking-shortens-grace-period`) | 4638, 6764, 16398, 19957 |
+| A suspended job's move discards its work | 5800, 11718 |
+| A lease gets no power for its signal | 17544, 19979 |
+| An evacuation loses under 1 s, not diagnosed | 12216, 17721, 18060 |
+| One restart too many, not diagnosed | 13525 |
+
+A second transaction after `moveTask`, which calls `MakeRoom` for the rest of the grace period, passed the test of `booking-shortens-grace-period` and the first three of its seeds.
+With it, 2 of 2,500 new seeds failed, for causes that were not diagnosed. It came too late for 0.4.0.
+
+Goodput, on files that a41727b4 generated with seeds 7301 to 7303:
+
+| Scenario | a41727b4 | ac0272f3 |
+| --- | --- | --- |
+| `wave` | 0.958, 0.962, 0.959 | 0.957, 0.960, 0.959 |
+| `stampede` | 0.950, 0.961, 0.920 | 0.948, 0.962, 0.920 |
+
 ## Not done
 
 - `stop-signal-needs-power` is what remains of `eviction-omits-save`: the cases in which no power exists for the signal. A job could borrow the quota of the window that evicts it,
