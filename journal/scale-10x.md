@@ -75,7 +75,47 @@ The p99 at 4,000 requests/s was 14 ms at the start and 15 ms in minute 7. At 23 
 No process crashed by itself, no publication took over 5 s, and the meters showed a cell above its limit for at most 0.21 s of a cut. The probe saw overcommitments of up to 2.2 s.
 Our summary of the run omitted each cut's commit time by mistake, so the table at the top remains the last measurement of that.
 
+## Whether repeated cuts level off
+
+`BenchmarkRepeatedCuts` cuts 64 cells by 35% for 20 s of each 50 s, for eight simulated hours, with a constant number of live tasks. A first version of it suggested that both figures level off by themselves,
+at 5,600 jobs and 63,000 segments. The final one, on a later planner, showed that the segments did not. Each postponed job filled the gaps between other profiles exactly, and left shorter ones: runs of 3 s, hours ahead.
+
+| After 2, 4, 6 and 8 hours | Started jobs | Segments, in thousands |
+| --- | --- | --- |
+| No cuts | 4,713, 4,502, 4,423, 4,479 | 10, 11, 10, 11 |
+| Cuts, with exact profiles | 6,217, 6,374, 6,538, 6,477 | 63, 97, 125, 147 |
+| Cuts, with a resolution (chosen) | 6,512, 6,649, 6,751, 6,733 | 33, 34, 36, 36 |
+
+On a timeline of over 192 steps, a job of ten minutes or more now takes more power only if that lasts for 1/32 of its duration, or for a quarter of its distance if that is less. A job that would lose its profile still gets an exact one.
+That costs 4% more started jobs, and 0.0006 of the reserved share over four hours. Without cuts a cell has about 100 steps.
+
+| Option, after 4 hours | Started jobs | Segments, in thousands | Reserved share |
+| --- | --- | --- | --- |
+| Exact | 6,359 | 97 | 0.9039 |
+| 1/128 and 1/8 on every timeline (2ae24825) | 6,491 | 45 | 0.9035 |
+| 1/32 and 1/4, from 192 steps; from 128 | 6,649; 6,550 | 34; 32 | 0.9033; 0.9034 |
+| 1/8 and 1/2, from 192 steps; from 256 | 6,800; 6,710 | 26; 36 | 0.9034; 0.9019 |
+
+We first rejected the second row, which cost 0.004 of the share in the first benchmark. In seven minutes of real cuts and crashes on 160 cells, before the resolution, an agent process's goroutines stayed at 830.
+Its heap goal rose from 104 MB to about 140 in the first two minutes, and then to between 141 and 161, while its segments tripled. So its memory seems to follow its jobs, but we took no heap profile, and did not repeat the run at 10x.
+
+## Sessions after a crash
+
+A profile of a new leader had 1.0 ms for each handshake and 0.5 ms for each cell's digests, for which it decoded 60 tasks and copied them by reflection. It now hashes the stored encodings, and decodes only what the cell lacks.
+The agents spread their return over 0.6 s instead of 4.8, since the gateway already paces handshakes by its own load. The two changes were measured only together, alternately with 560e578f.
+
+| 6,400 cells | 560e578f | Now |
+| --- | --- | --- |
+| All have sessions, on 32 idle cores, s | 5.37, 5.35, 5.28 | 1.86, 2.02, and 3.27 on a host that withheld CPU time |
+| CPU-s of the two other servers meanwhile | 37, 35, 30 | 14, 17, 28 |
+| Cells that became unreachable | 2,509, 2,473, 2,398 | None |
+| With everything on 7 busy cores and 100,000 jobs: seconds; decision p99, ms | 6.6, 9.6; 797, 890 | 5.7, 6.2; 242, 2,474 |
+
+The target of 1 s is missed. Most of what remains is handshakes: half of the agents reach a follower first, and each side verifies the other's certificate twice. Standby connections would remove them, and triple the connections.
+
 ## Two designs of the cut
+
+This section and the next describe 0.3.0. [Both designs have since been built and compared](prepared-cut.md).
 
 | Design | Result |
 | --- | --- |

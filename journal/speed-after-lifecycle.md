@@ -54,3 +54,21 @@ In the last row the leader's queues took 10.8 of 12 s, against 10.2. With 90% of
 The rows overlap. No single function explains the difference. The largest new one, the count of each tenant's held quota, takes 200 ms on each replica; the rest is spread over the new invariants and indexes.
 We found no change that was both large enough and safe for the release, and made none. The roofline of one loop is about 22,000 such requests a second on the faster host.
 The loop's time bought quotas that `Apply` enforces, leases and pipelines. Two shards are the remedy for a load that needs 50 ms at this rate.
+
+## Winning part of it back
+
+A profile against a41727b4 was flat, so the changes are many and small. `BenchmarkCore` without pins ran for all six builds at the same time, three times, on seven cores of a busy host.
+
+| Build | Leader, µs a task | Follower |
+| --- | --- | --- |
+| a41727b4 | 10.4 to 11.3 | 9.8 to 10.6 |
+| 560e578f | 14.6 to 15.3 | 12.1 to 12.7 |
+| With the [prepared cut](prepared-cut.md) | 14.6 to 15.2 | 12.0 to 12.7 |
+| Scans with one branch a step, prefetched quotas, and no lookup of slow links or copy for stages where there are none | 12.9 to 13.6 | 11.6 to 12.2 |
+| A remembered cell and tenant, and prefetch instructions instead of loads, which alone saved 3.5% and 5% of the profile's samples | 12.0 to 12.6 | 10.7 to 11.3 |
+| And profile-guided optimization, again not kept for its 3% to 4% | 11.5 to 12.2 | 10.5 to 11.2 |
+
+On 32 idle cores, alternately, 75,000 streamed requests a second then gave 65,777, 63,811 and 64,406 decisions, against 49,101, 55,900 and 58,381 for 560e578f. In an earlier allocation a41727b4 had 71,173, 74,912 and 75,110.
+So half of the regression remains. The loop is still the limit, and most of the difference is the new invariants, the quota counts and the rank of each new task.
+
+Through the eclipse the p99 was 23, 29 and 25 ms, and 25, 23 and 23 ms before the last row but one, when a41727b4 had 100, 22 and 30. 560e578f was not in those series, and has had such runs on quiet hosts too.
