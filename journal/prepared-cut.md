@@ -22,7 +22,7 @@ The second is a prototype. It has the marker, the trim and the batches, but no r
 | One trim of every cell, as a watch of the fleet would need | | | 0.23 to 0.31; 0.21 to 0.27 |
 | The leader's loop, for the later re-decisions | | | 0.21 to 0.25; 0.31 to 0.36 |
 
-The independent load program of [the earlier runs](scale-10x.md) then drove real processes on 32 idle cores, alternately with 560e578f. We gave its agents fixed metrics ports, because two runs had failed on a port in use.
+The independent load program of [the earlier runs](scale-10x.md) then drove real processes on 32 idle cores, alternately with 560e578f. We gave its agents fixed metrics ports, because two runs had failed to start, one of them provably on a port in use.
 
 | 6,400 cells, without state | 560e578f | Chosen | Only the limit, one run |
 | --- | --- | --- | --- |
