@@ -99,3 +99,31 @@ Compared with P1 to P5 and the rules of [Guarantees](../docs/guarantees.md):
 ## Wrong guesses
 
 - Two runs on 4 cores of a host with a load average of 300 to 2,400 reported refused submissions, unfinished cohorts and slow repair. Calls took 1.3 s on average. The audit needs the 8 cores that its README names. A third, on 8 cores of that host, was interrupted before its checks; one of its two cohorts had not finished 90 s after its gap, which was not diagnosed.
+
+## The changes for 0.4.0
+
+The same tester ran these on real processes, on a host with a load average of 50 to 280.
+
+| Commit | Cores | Faults | Tasks | Of 64 checks, these reported something |
+| --- | --- | --- | --- | --- |
+| f1ed6cf5 | 4 | 6 | 17,075 | `overload`; `recovery`, since repair took over 180 s; `gap_restarts`, for two slow cohorts; `device_use`, the audit's error |
+| e4ac7b05 | 4 | 9 | 11,246 | `overload`, for 7 retryable refusals |
+| 04bcb275 | 4 | 8 | 6,996 | `gap_restarts`, for a cohort that the audit had submitted 24 s late |
+| ac0272f3 | 10 | 8 | 13,312 | None |
+
+The reports on 4 cores are attributed to the lack of CPU time, which the last run supports and does not prove: it played other faults, and the slow repair was not reproduced on either release.
+All runs had three servers and one shard. `--restore` on two shards passed at a4e48cea.
+
+| Change | Tried | Outcome |
+| --- | --- | --- |
+| Data of 0.3.0 | 19 programs in every mode, on two shards, with a gap and a move in progress; after a kill, a shutdown or a backup | Every output was right, last on ac0272f3 after a kill |
+| Provisional timeouts | 14 programs whose limits were raised in a gap, alone, with a reset, or with a failing cell | No wrong output. In the run with a reset, on starved cores, 7 had not finished at the script's timeout |
+| Saves | Programs with a stop signal under drains, cuts, quotas, critical tasks, gaps and failovers; their logs show lost steps | One bug, below |
+| Restored stages | 18 stages with `min-succeeded`; two resumed or had finished while their dependency ran again | Each saw one set of inputs |
+| Boot IDs | Repeated restarts in and out of contact, and a copied data directory | Every output was right |
+| Scripts of earlier bugs, at 73d8b82b | 259 | 253 pass. Five mix releases, and one misses its trigger |
+
+In two of four runs, an extended job was suspended behind two critical windows, and evicted without its stop signal for a task with 20 s of slack. It lost 36 s of work. 937142c9 fixes that, and it did not recur in three runs.
+A lease that starts less than its grace period before a window still loses the seconds that it has run.
+
+Not tried on real processes: the lending of jobs with devices, starts at an estimate, the order of borrowers, the probe of a failing cell's receivers, and a webhook that outlasts the change feed.

@@ -139,11 +139,14 @@ The same tester read these changes of other authors.
 | The expected failure of an extension that reaches the deadline (d3551c99) | Stricter. Its successor also requires the job to resume, and to get all the remaining time. |
 | A new rule for the wait for power, and an exact grace period in the simulation | Stricter. A cut does not excuse it, and each exemption but a job's own exit or response has a planted case. |
 | Urgency is judged for an instance that starts after its stop, and counts a restarted task's extensions; an earlier job explains one restart; a former lease keeps its rank toward its evictor (bab3aad1) | Approved. Each has a planted violation beside it, and a lost save still needs a task that cannot wait. |
-| A new move counts as a gain of a reservation (bab3aad1) | Approved by reading, since the moving task must still be urgent and share the budget. It had no planted case. |
+| A new move counts as a gain of a reservation (bab3aad1) | Approved by reading, since the moving task must still be urgent and share the budget. A planted pair followed in 937142c9. |
 | The later window of `TestTaskThatFitsOnlyALittleLaterWaitsThatLongForASave` has no slack (bab3aad1) | As strict. A window with slack is now shifted, and has its own test. |
 | A late registration no longer excuses a discarded result (59da8011) | Stricter. |
 | The resumption in `TestDrainOfAPostponedJobDiscardsNoWorkOnceItResumes` is a minute later (482a0f85) | As strict. A drain now waits for an earlier one, which has its own test. |
 | A synthetic job without data is ordered by its first start, and an updated task explains one more restart (bd5df4da) | Approved. Each has a planted violation beside it. |
+| A restart is judged only by a disk that was not rolled back since its process began (3330bfea) | Approved by reading. The rule is still stricter than that of 0.3.0. The exemption has no planted case of its own. |
+| A job may lose only its stop reserve to a renewed window (d28040be) | Approved. A planted violation loses 1 ms of work. |
+| A restated eviction must keep the job's power only until its release (937142c9) | Approved by reading, since the job must leave then. It has no planted case. |
 
 The tester loosened one check itself, which the lead approved. The audit's `device_use` ended a use at the cell's event of the exit, which follows the storing of the result, in one run by 1.8 s.
 It now ends at the commit that shows `STORING`. So it relies on the cell's report of the job's end, and would miss one that comes too early.
