@@ -12,7 +12,11 @@ import (
 // another. Once its profile is over, its decision says that it waits.
 func (p *Planner) retryStartedTask(now int64, old *ledgerpb.Task) {
 	// An unreachable cell may have finished the job, and its liveness decides what happens otherwise.
-	if p.retryOnOwnCell(now, old) || !lifecycle.IsConnected(p.state, old.Cell) || p.recallDispatch(now, old) || p.moveTask(now, old) {
+	if p.retryOnOwnCell(now, old) || !lifecycle.IsConnected(p.state, old.Cell) || p.recallDispatch(now, old) {
+		return
+	}
+	if p.moveTask(now, old) {
+		p.reserveGracePeriod(now, old.Id)
 		return
 	}
 	if p.continueWithShorterExtension(now, old) || p.followEviction(now, old) || lifecycle.GetReservationEnd(old) > now || !ledger.IsAccepting(old.Decision.Outcome) && !preemption.IsFrozenForSave(old) {

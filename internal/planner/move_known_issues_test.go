@@ -24,10 +24,6 @@ func TestJobResumesAfterACutAlthoughItsRebalancingStillTransfers(t *testing.T) {
 	require.ExpectedFailure(t, "cut-stalls-move", violation)
 }
 
-func TestExtensionThatEndsShortlyBeforeABookingLeavesTheGracePeriod(t *testing.T) {
-	require.ExpectedFailure(t, "booking-shortens-grace-period", newTestShard(t, 3, 1).checkGracePeriodBeforeBooking(152*second))
-}
-
 func TestSignalledTaskEndsAtItsDeadlineAlthoughItsMoveStillTransfers(t *testing.T) {
 	s := newTestShard(t, 3, 1)
 	s.transferSavePastDeadline()

@@ -634,3 +634,23 @@ func TestLeaseKeepsItsPowerInTheSaveThatALoweredQuotaBegins(t *testing.T) {
 	s.expectSave("job")
 	expectEqual(t, "power of the saving job", s.sumPower("job"), 600)
 }
+
+func TestBookingWithSlackWaitsForTheGracePeriodOfAMovingExtension(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	job := s.submit("job", 1500, 20*second, hour, withLongMaxDuration, withGracePeriod(2*second))
+	s.submit("booking", 1500, 10*minute, hour, asCritical, onPlatform(s.state.Cell(job.Cell).Record.Platform), startingAt(job.Reservation[0].End))
+	s.execute(newUpdateCommand("job", &pb.Amendment{Deadline: s.now + 5*minute}))
+
+	for end := s.now + 21*second; s.now < end && s.tasks["job"].Move == nil; {
+		s.advanceEndless("job", 50)
+	}
+
+	expectEqual(t, "move", s.describeMove("job"), savingMove)
+	if job = s.tasks["job"]; lifecycle.GetReservationEnd(job) < job.Move.StartedAt+job.Spec.StopGracePeriod {
+		t.Errorf("task = %v, expected power for its grace period", job)
+	}
+}
+
+func TestExtensionThatEndsShortlyBeforeABookingLeavesTheGracePeriod(t *testing.T) {
+	require.NoError(t, newTestShard(t, 3, 1).checkGracePeriodBeforeBooking(152*second))
+}

@@ -297,3 +297,24 @@ func (p *Planner) resumeForSave(now int64, old *ledgerpb.Task) bool {
 	lifecycle.DecideTask(now, task, preemption.GetClaim(task).Report)
 	return p.committer.CommitTasks(now, append(postponed, task)...) == nil
 }
+
+// reserveGracePeriod lengthens the reservation of the task with id, whose move has just begun, to its grace period, if the other reservations of its cell can yield that.
+func (p *Planner) reserveGracePeriod(now int64, id uint64) {
+	old := p.state.Task(id)
+	present := lifecycle.AppendGrants(nil, old.Reservation, now)
+	if !ledger.SavesOnStopSignal(old) || lifecycle.GetGracePeriod(now, old) == 0 || len(present) == 0 {
+		return
+	}
+	cell := p.fleet.cells.Get(old.Cell)
+	end := min(now+old.Spec.StopGracePeriod+lifecycle.ProfilePadding, preemption.GetReleaseTime(old), old.Spec.Deadline)
+	grant := timeline.Grant{Start: getEnd(present), End: end, Load: getMinLoad(old.Spec)}
+	profile := append(present, grant)
+	if grant.End <= grant.Start || p.discardsLeasedWork(now, old, cell, profile) {
+		return
+	}
+	if postponed, isFound := preemption.MakeRoom(p.state, p.NewHost(cell.Cell), now, cell.Cell, grant); isFound {
+		task := lifecycle.CopyTask(old)
+		lifecycle.ReplaceProfile(now, task, profile)
+		_ = p.committer.CommitTasks(now, append(postponed, task)...)
+	}
+}
