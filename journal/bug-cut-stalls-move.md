@@ -70,7 +70,7 @@ A second rule, which no cut excuses, requires the wait before a handoff that los
 | The planner took the work of a local recovery point as lost by a move, and saw no slack for a wait | A move counts from the resume point. |
 
 Afterwards 6 of 5,000 fresh contention seeds failed, none of them exempted. Three are evictions with too little save time. Two are jobs that were suspended into a maintenance and then moved, which `stop-signal-needs-power` covers.
-One is `booking-shortens-grace-period`. A fix would prefer a move to an extension that leaves no power for the signal, and return to the extension if no target is found. It was not built.
+One was `booking-shortens-grace-period`. [The bookings now wait](save-times.md#a-save-as-a-reservation) for the grace period, if they have the slack.
 At 349a2822, 4,000 further seeds passed, and 25 of them failed with the wait removed.
 The bound of half of the time until a maintenance also ends the wait for a resumption that would leave time to save. A bound by the save time was not tried.
 The model still lets an instance continue after its last call has been answered, which the driver ends.

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"cmp"
+	"errors"
 	"flag"
 	"io"
 	"maps"
@@ -13,6 +14,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
 
 var (
@@ -130,6 +133,14 @@ func TestContentionWorkload(t *testing.T) {
 
 func TestSaveWorkload(t *testing.T) {
 	requireCoverage(t, runSeeds(t, WorkloadSaves, 10), "evictions", "stop signals", "saves checked")
+}
+
+func TestContendedJobsKeepTheirSaves(t *testing.T) {
+	var violation error
+	for _, seed := range []uint64{9505800, 9511718, 9512216, 9513525, 9517544, 9517721, 9518060, 9519979} {
+		violation = errors.Join(violation, Run(WorkloadContention, seed, nil).Err)
+	}
+	require.ExpectedFailure(t, "contention-loses-save", violation)
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
