@@ -135,8 +135,8 @@ of a restarted overrun made two overruns displace each other. A fill kept cursor
 | An evacuation loses under 1 s, not diagnosed | 12216, 17721, 18060 |
 | One restart too many, not diagnosed | 13525 |
 
-A second transaction after `moveTask`, which calls `MakeRoom` for the rest of the grace period, passed the test of `booking-shortens-grace-period` and the first three of its seeds.
-With it, 2 of 2,500 new seeds failed, for causes that were not diagnosed. It came too late for 0.4.0.
+A second transaction after `moveTask` now calls `MakeRoom` for the rest of the grace period. That closed `booking-shortens-grace-period`, and 4638, 6764, 11718 and 16398 pass.
+The other eight are `contention-loses-save`. With it, 3 of 7,500 new contention seeds failed, which were not diagnosed, and none of 1,500 eviction seeds.
 
 Goodput, on files that a41727b4 generated with seeds 7301 to 7303:
 

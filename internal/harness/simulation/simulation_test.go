@@ -137,7 +137,7 @@ func TestSaveWorkload(t *testing.T) {
 
 func TestContendedJobsKeepTheirSaves(t *testing.T) {
 	var violation error
-	for _, seed := range []uint64{9505800, 9511718, 9512216, 9513525, 9517544, 9517721, 9518060, 9519979} {
+	for _, seed := range []uint64{9505800, 9512216, 9513525, 9517544, 9517721, 9518060, 9519957, 9519979} {
 		violation = errors.Join(violation, Run(WorkloadContention, seed, nil).Err)
 	}
 	require.ExpectedFailure(t, "contention-loses-save", violation)
