@@ -19,4 +19,4 @@ A cycle of 55 s had 23 requests/s, a cut of 35% on every cell, its end, and the 
 | Reservation segments, in thousands | 66 | 145 | 183 | 222 | 255 | **No** |
 
 The decisions' p99 between the faults was 5 to 310 ms, without a trend. The slowest publication of a cut took 1.0 s at the median and 2.0 s at most. The probe saw no overcommitment of 5 s, and the ledger refused no transaction.
-Suspended jobs and their segments still grow after half an hour. [In virtual time](scale-10x.md) they level off after hours.
+Suspended jobs and their segments still grow after half an hour. In virtual time the segments still grew after eight hours, until [a later change](scale-10x.md) bounded them. This run was not repeated with it.
