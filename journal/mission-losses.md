@@ -111,6 +111,27 @@ Trials were first tried for every task of a new tenant, which would accept a sin
 
 No job with a device starts in a gap, so a third of the devices are mostly idle. That costs GPU work, but little goodput while other work waits.
 
+## With GPUs, on fresh seeds
+
+The mission has 3 platforms of 4 cells with 30 jobs each, and times divided by 50; `pipelines` has 16 cells. Three clusters shared five cores of a busy host, with the servers on a disk and the agents in tmpfs. Every promise held.
+
+| Seeds | Real processes | Evaluator | Evaluator before these changes |
+| --- | --- | --- | --- |
+| Mission, 2021 to 2023, at d3bb9453 | 0.796, 0.818, 0.797 | 0.826, 0.828, 0.806 | 0.719, 0.750, 0.705 |
+| `pipelines`, 2011 to 2013, at ef1b3573 (evaluator: d3bb9453) | 0.895, 0.896, 0.901 | 0.899, 0.889, 0.903 | 0.885, 0.883, 0.891 |
+
+Real processes are 0.01 to 0.03 below the evaluator. Delays that do not shrink with the scenario's time are the likely cause, and were not measured apart. An earlier run on seed 1 reached 0.798, kept 0.93 of its windows, and [violated P1 once](bug-postponed-lease-keeps-decision.md).
+A day of 48 cells with 60 jobs each (seed 2003) did not finish in the 29 minutes that it had.
+
+**No run of the full size has finished.** Two larger runs were stopped after 29 CPU minutes each, so they have no goodput. From the sixth hour on, their platforms drew these shares of the budget:
+
+| Run | Stopped at | In contact | With contacts |
+| --- | --- | --- | --- |
+| 96 cells with 60 jobs each | 13 hours | 0.98 | 0.88 |
+| 640 cells with 15 jobs each | 11 hours | 0.93 to 0.94 | 0.83 |
+
+At that rate, 640 cells with 60 jobs each would take about six hours.
+
 ## The evaluator's speed
 
 A day of 12 cells with 30 jobs each took 190 s of CPU time. **Wrong guess:** the reconciliation of leases was taken for the main cost, and had 14%. The agent core had 45%.

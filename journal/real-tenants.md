@@ -5,6 +5,8 @@ and up to ten clusters shared three cores of a busy host. a41727b4 refuses the n
 
 ## The mission (target: 0.80)
 
+The generator had no GPUs then. [mission-losses](mission-losses.md#with-gpus-on-fresh-seeds) has later figures, for `pipelines` too.
+
 Brackets have the share of the [bound with contacts](../docs/scenarios.md#the-bound-with-contacts).
 
 | `generate mission` with | Run | Goodput |
