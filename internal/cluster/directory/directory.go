@@ -23,7 +23,7 @@ import (
 
 const (
 	// FormatVersion is the newest version of the stored directory.
-	FormatVersion = 5
+	FormatVersion = 6
 	// FileName is the file of a server's credentials directory that holds its copy.
 	FileName = "directory.json"
 	// MaxShards is the largest number of shards.

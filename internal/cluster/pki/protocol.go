@@ -10,7 +10,7 @@ import (
 // different versions exchange no message. Raise it with any change that a node of this version would misread.
 const (
 	// NodeProtocol is that of gRPC calls and checkpoint transfers.
-	NodeProtocol = "umbra-4"
+	NodeProtocol = "umbra-5"
 	// RaftProtocol is that of the connections between replicas.
 	RaftProtocol = NodeProtocol + "/raft"
 	// FramedProtocol is that of an agent's session.
