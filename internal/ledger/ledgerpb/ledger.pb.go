@@ -3154,8 +3154,10 @@ type Checkpoint struct {
 	// How many of the outputs were staged after the state tree was captured. A job that resumed
 	// from the tree would produce them again, so only the result of a finished task may have any.
 	OutputsAheadCount uint64 `protobuf:"varint,110,opt,name=outputs_ahead_count,json=outputsAheadCount,proto3" json:"outputs_ahead_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Nil for a version without data, and for one whose job an earlier release has started.
+	Ancestry      *Ancestry `protobuf:"bytes,10,opt,name=ancestry,proto3" json:"ancestry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Checkpoint) Reset() {
@@ -3270,6 +3272,13 @@ func (x *Checkpoint) GetOutputsAheadCount() uint64 {
 		return x.OutputsAheadCount
 	}
 	return 0
+}
+
+func (x *Checkpoint) GetAncestry() *Ancestry {
+	if x != nil {
+		return x.Ancestry
+	}
+	return nil
 }
 
 // Move is a handoff in progress from Task.cell.
@@ -5268,7 +5277,7 @@ var File_ledger_ledgerpb_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1cledger/ledgerpb/ledger.proto\x12\fumbra.ledger\x1a ledger/ledgerpb/capability.proto\x1a\x1eledger/ledgerpb/dispatch.proto\x1a%ledger/ledgerpb/fenced_instance.proto\x1a\x1fledger/ledgerpb/lifecycle.proto\x1a\x1bledger/ledgerpb/quota.proto\x1a\x1bledger/ledgerpb/usage.proto\x1a\x13umbra/v1/task.proto\"\xb2\x05\n" +
+	"\x1cledger/ledgerpb/ledger.proto\x12\fumbra.ledger\x1a\x1eledger/ledgerpb/ancestry.proto\x1a ledger/ledgerpb/capability.proto\x1a\x1eledger/ledgerpb/dispatch.proto\x1a%ledger/ledgerpb/fenced_instance.proto\x1a\x1fledger/ledgerpb/lifecycle.proto\x1a\x1bledger/ledgerpb/quota.proto\x1a\x1bledger/ledgerpb/usage.proto\x1a\x13umbra/v1/task.proto\"\xb2\x05\n" +
 	"\vTransaction\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12(\n" +
@@ -5570,7 +5579,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\vresult_tree\x18\x05 \x01(\fR\n" +
 	"resultTree\x12!\n" +
 	"\fresult_bytes\x18\x06 \x01(\x03R\vresultBytes\x12)\n" +
-	"\x05image\x18F \x01(\v2\x13.umbra.ledger.ImageR\x05image\"\xe7\x03\n" +
+	"\x05image\x18F \x01(\v2\x13.umbra.ledger.ImageR\x05image\"\x9b\x04\n" +
 	"\n" +
 	"Checkpoint\x12/\n" +
 	"\acontent\x18\x01 \x01(\v2\x15.umbra.ledger.ContentR\acontent\x12\x1b\n" +
@@ -5587,7 +5596,9 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x11has_remote_holder\x18< \x01(\bR\x0fhasRemoteHolder\x12\x1d\n" +
 	"\n" +
 	"is_handoff\x18= \x01(\bR\tisHandoff\x12.\n" +
-	"\x13outputs_ahead_count\x18n \x01(\x04R\x11outputsAheadCount\"\xfb\x03\n" +
+	"\x13outputs_ahead_count\x18n \x01(\x04R\x11outputsAheadCount\x122\n" +
+	"\bancestry\x18\n" +
+	" \x01(\v2\x16.umbra.ledger.AncestryR\bancestry\"\xfb\x03\n" +
 	"\x04Move\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x127\n" +
@@ -5909,7 +5920,8 @@ var file_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(v1.Resource)(0),          // 66: umbra.v1.Resource
 	(v1.ChangeKind)(0),        // 67: umbra.v1.ChangeKind
 	(*v1.Output)(nil),         // 68: umbra.v1.Output
-	(*Devices)(nil),           // 69: umbra.ledger.Devices
+	(*Ancestry)(nil),          // 69: umbra.ledger.Ancestry
+	(*Devices)(nil),           // 70: umbra.ledger.Devices
 }
 var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	20, // 0: umbra.ledger.Transaction.tasks:type_name -> umbra.ledger.Task
@@ -5975,38 +5987,39 @@ var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	23, // 60: umbra.ledger.Content.image:type_name -> umbra.ledger.Image
 	28, // 61: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
 	68, // 62: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
-	56, // 63: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
-	65, // 64: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
-	28, // 65: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
-	33, // 66: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
-	32, // 67: umbra.ledger.Object.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
-	54, // 68: umbra.ledger.Object.labels:type_name -> umbra.ledger.Label
-	28, // 69: umbra.ledger.Replica.point:type_name -> umbra.ledger.Content
-	28, // 70: umbra.ledger.Replica.fetching_point:type_name -> umbra.ledger.Content
-	28, // 71: umbra.ledger.Replica.fetching_result:type_name -> umbra.ledger.Content
-	38, // 72: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
-	4,  // 73: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
-	39, // 74: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
-	42, // 75: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
-	3,  // 76: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
-	35, // 77: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
-	36, // 78: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
-	37, // 79: umbra.ledger.Cell.maintenance_windows:type_name -> umbra.ledger.MaintenanceWindow
-	38, // 80: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
-	24, // 81: umbra.ledger.Agent.engine:type_name -> umbra.ledger.Engine
-	54, // 82: umbra.ledger.Agent.labels:type_name -> umbra.ledger.Label
-	69, // 83: umbra.ledger.Agent.devices:type_name -> umbra.ledger.Devices
-	40, // 84: umbra.ledger.Telemetry.former_publishers:type_name -> umbra.ledger.FormerPublisher
-	41, // 85: umbra.ledger.Telemetry.own_ceiling:type_name -> umbra.ledger.PublisherCeiling
-	42, // 86: umbra.ledger.Telemetry.contradicted_forecast:type_name -> umbra.ledger.LimitStep
-	42, // 87: umbra.ledger.Telemetry.lowest_past_step:type_name -> umbra.ledger.LimitStep
-	41, // 88: umbra.ledger.FormerPublisher.ceiling:type_name -> umbra.ledger.PublisherCeiling
-	48, // 89: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
-	90, // [90:90] is the sub-list for method output_type
-	90, // [90:90] is the sub-list for method input_type
-	90, // [90:90] is the sub-list for extension type_name
-	90, // [90:90] is the sub-list for extension extendee
-	0,  // [0:90] is the sub-list for field type_name
+	69, // 63: umbra.ledger.Checkpoint.ancestry:type_name -> umbra.ledger.Ancestry
+	56, // 64: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
+	65, // 65: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
+	28, // 66: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
+	33, // 67: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
+	32, // 68: umbra.ledger.Object.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
+	54, // 69: umbra.ledger.Object.labels:type_name -> umbra.ledger.Label
+	28, // 70: umbra.ledger.Replica.point:type_name -> umbra.ledger.Content
+	28, // 71: umbra.ledger.Replica.fetching_point:type_name -> umbra.ledger.Content
+	28, // 72: umbra.ledger.Replica.fetching_result:type_name -> umbra.ledger.Content
+	38, // 73: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
+	4,  // 74: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
+	39, // 75: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
+	42, // 76: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
+	3,  // 77: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
+	35, // 78: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
+	36, // 79: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
+	37, // 80: umbra.ledger.Cell.maintenance_windows:type_name -> umbra.ledger.MaintenanceWindow
+	38, // 81: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
+	24, // 82: umbra.ledger.Agent.engine:type_name -> umbra.ledger.Engine
+	54, // 83: umbra.ledger.Agent.labels:type_name -> umbra.ledger.Label
+	70, // 84: umbra.ledger.Agent.devices:type_name -> umbra.ledger.Devices
+	40, // 85: umbra.ledger.Telemetry.former_publishers:type_name -> umbra.ledger.FormerPublisher
+	41, // 86: umbra.ledger.Telemetry.own_ceiling:type_name -> umbra.ledger.PublisherCeiling
+	42, // 87: umbra.ledger.Telemetry.contradicted_forecast:type_name -> umbra.ledger.LimitStep
+	42, // 88: umbra.ledger.Telemetry.lowest_past_step:type_name -> umbra.ledger.LimitStep
+	41, // 89: umbra.ledger.FormerPublisher.ceiling:type_name -> umbra.ledger.PublisherCeiling
+	48, // 90: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
+	91, // [91:91] is the sub-list for method output_type
+	91, // [91:91] is the sub-list for method input_type
+	91, // [91:91] is the sub-list for extension type_name
+	91, // [91:91] is the sub-list for extension extendee
+	0,  // [0:91] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_ledger_proto_init() }
@@ -6014,6 +6027,7 @@ func file_ledger_ledgerpb_ledger_proto_init() {
 	if File_ledger_ledgerpb_ledger_proto != nil {
 		return
 	}
+	file_ledger_ledgerpb_ancestry_proto_init()
 	file_ledger_ledgerpb_capability_proto_init()
 	file_ledger_ledgerpb_dispatch_proto_init()
 	file_ledger_ledgerpb_fenced_instance_proto_init()
