@@ -36,9 +36,13 @@ type Dispatch struct {
 	// Another cell of the platform, or empty.
 	Partner string `protobuf:"bytes,4,opt,name=partner,proto3" json:"partner,omitempty"`
 	// For a blocked task, the instances on its cell from whose results it starts, until the ledger has committed those.
-	Producers     []*Producer `protobuf:"bytes,5,rep,name=producers,proto3" json:"producers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Producers []*Producer `protobuf:"bytes,5,rep,name=producers,proto3" json:"producers,omitempty"`
+	// The instance has ended on its cell without an exit, and partner has yet to report whether it has the job. The cell starts nothing under epoch.
+	AwaitsPartner bool `protobuf:"varint,620,opt,name=awaits_partner,json=awaitsPartner,proto3" json:"awaits_partner,omitempty"`
+	// If nonzero, no handoff may begin. The ledger names partner until the task's cell has acknowledged a schedule from after this time.
+	PartnerRevokedAt int64 `protobuf:"varint,621,opt,name=partner_revoked_at,json=partnerRevokedAt,proto3" json:"partner_revoked_at,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Dispatch) Reset() {
@@ -106,6 +110,20 @@ func (x *Dispatch) GetProducers() []*Producer {
 	return nil
 }
 
+func (x *Dispatch) GetAwaitsPartner() bool {
+	if x != nil {
+		return x.AwaitsPartner
+	}
+	return false
+}
+
+func (x *Dispatch) GetPartnerRevokedAt() int64 {
+	if x != nil {
+		return x.PartnerRevokedAt
+	}
+	return 0
+}
+
 // Producer is the instance of a dependency.
 type Producer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -163,14 +181,16 @@ var File_ledger_ledgerpb_dispatch_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_dispatch_proto_rawDesc = "" +
 	"\n" +
-	"\x1eledger/ledgerpb/dispatch.proto\x12\fumbra.ledger\"\xa7\x01\n" +
+	"\x1eledger/ledgerpb/dispatch.proto\x12\fumbra.ledger\"\xfe\x01\n" +
 	"\bDispatch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x1f\n" +
 	"\vreset_epoch\x18\x03 \x01(\x04R\n" +
 	"resetEpoch\x12\x18\n" +
 	"\apartner\x18\x04 \x01(\tR\apartner\x124\n" +
-	"\tproducers\x18\x05 \x03(\v2\x16.umbra.ledger.ProducerR\tproducers\"9\n" +
+	"\tproducers\x18\x05 \x03(\v2\x16.umbra.ledger.ProducerR\tproducers\x12&\n" +
+	"\x0eawaits_partner\x18\xec\x04 \x01(\bR\rawaitsPartner\x12-\n" +
+	"\x12partner_revoked_at\x18\xed\x04 \x01(\x03R\x10partnerRevokedAt\"9\n" +
 	"\bProducer\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epochB:Z8github.com/kobalt-orbital/umbra/internal/ledger/ledgerpbb\x06proto3"

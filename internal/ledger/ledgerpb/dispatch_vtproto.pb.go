@@ -48,6 +48,25 @@ func (m *Dispatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PartnerRevokedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartnerRevokedAt))
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.AwaitsPartner {
+		i--
+		if m.AwaitsPartner {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.Producers) > 0 {
 		for iNdEx := len(m.Producers) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Producers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -152,6 +171,12 @@ func (m *Dispatch) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.AwaitsPartner {
+		n += 3
+	}
+	if m.PartnerRevokedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PartnerRevokedAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -325,6 +350,45 @@ func (m *Dispatch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 620:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsPartner", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsPartner = bool(v != 0)
+		case 621:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartnerRevokedAt", wireType)
+			}
+			m.PartnerRevokedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PartnerRevokedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -30,7 +30,7 @@ type FencedInstance struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cell  string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
 	Epoch uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// The record is void unless this equals Task.epoch, so any other instance and a restore end it.
+	// The record is void unless this equals Task.epoch, so any other instance ends it.
 	TaskEpoch uint64 `protobuf:"varint,3,opt,name=task_epoch,json=taskEpoch,proto3" json:"task_epoch,omitempty"`
 	// When the ledger ceased to grant the instance power.
 	StoppedAt int64 `protobuf:"varint,4,opt,name=stopped_at,json=stoppedAt,proto3" json:"stopped_at,omitempty"`
@@ -41,8 +41,15 @@ type FencedInstance struct {
 	RejectionResource  v1.Resource   `protobuf:"varint,7,opt,name=rejection_resource,json=rejectionResource,proto3,enum=umbra.v1.Resource" json:"rejection_resource,omitempty"`
 	RejectionRequested int64         `protobuf:"varint,8,opt,name=rejection_requested,json=rejectionRequested,proto3" json:"rejection_requested,omitempty"`
 	RejectionAvailable int64         `protobuf:"varint,9,opt,name=rejection_available,json=rejectionAvailable,proto3" json:"rejection_available,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The other cell of a dispatch, if that may have the job, and the lowest epoch under which it would.
+	Partner      string `protobuf:"bytes,620,opt,name=partner,proto3" json:"partner,omitempty"`
+	PartnerEpoch uint64 `protobuf:"varint,621,opt,name=partner_epoch,json=partnerEpoch,proto3" json:"partner_epoch,omitempty"`
+	// The cell has not reported since a planned gap, so the ledger knows nothing of what the job has done in it.
+	FollowsGap bool `protobuf:"varint,622,opt,name=follows_gap,json=followsGap,proto3" json:"follows_gap,omitempty"`
+	// Until this time the task starts no instance while one of the cells has yet to report.
+	WaitUntil     int64 `protobuf:"varint,623,opt,name=wait_until,json=waitUntil,proto3" json:"wait_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FencedInstance) Reset() {
@@ -138,6 +145,34 @@ func (x *FencedInstance) GetRejectionAvailable() int64 {
 	return 0
 }
 
+func (x *FencedInstance) GetPartner() string {
+	if x != nil {
+		return x.Partner
+	}
+	return ""
+}
+
+func (x *FencedInstance) GetPartnerEpoch() uint64 {
+	if x != nil {
+		return x.PartnerEpoch
+	}
+	return 0
+}
+
+func (x *FencedInstance) GetFollowsGap() bool {
+	if x != nil {
+		return x.FollowsGap
+	}
+	return false
+}
+
+func (x *FencedInstance) GetWaitUntil() int64 {
+	if x != nil {
+		return x.WaitUntil
+	}
+	return 0
+}
+
 // MissingResultReport states that the cell has no result for a collecting instance to commit.
 type MissingResultReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -195,7 +230,7 @@ var File_ledger_ledgerpb_fenced_instance_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_fenced_instance_proto_rawDesc = "" +
 	"\n" +
-	"%ledger/ledgerpb/fenced_instance.proto\x12\fumbra.ledger\x1a\x13umbra/v1/task.proto\"\xfd\x02\n" +
+	"%ledger/ledgerpb/fenced_instance.proto\x12\fumbra.ledger\x1a\x13umbra/v1/task.proto\"\x80\x04\n" +
 	"\x0eFencedInstance\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1d\n" +
@@ -208,7 +243,13 @@ const file_ledger_ledgerpb_fenced_instance_proto_rawDesc = "" +
 	"\x10rejection_reason\x18\x06 \x01(\x0e2\x14.umbra.v1.ReasonCodeR\x0frejectionReason\x12A\n" +
 	"\x12rejection_resource\x18\a \x01(\x0e2\x12.umbra.v1.ResourceR\x11rejectionResource\x12/\n" +
 	"\x13rejection_requested\x18\b \x01(\x03R\x12rejectionRequested\x12/\n" +
-	"\x13rejection_available\x18\t \x01(\x03R\x12rejectionAvailable\"D\n" +
+	"\x13rejection_available\x18\t \x01(\x03R\x12rejectionAvailable\x12\x19\n" +
+	"\apartner\x18\xec\x04 \x01(\tR\apartner\x12$\n" +
+	"\rpartner_epoch\x18\xed\x04 \x01(\x04R\fpartnerEpoch\x12 \n" +
+	"\vfollows_gap\x18\xee\x04 \x01(\bR\n" +
+	"followsGap\x12\x1e\n" +
+	"\n" +
+	"wait_until\x18\xef\x04 \x01(\x03R\twaitUntil\"D\n" +
 	"\x13MissingResultReport\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epochB:Z8github.com/kobalt-orbital/umbra/internal/ledger/ledgerpbb\x06proto3"

@@ -49,6 +49,41 @@ func (m *FencedInstance) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WaitUntil != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitUntil))
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.FollowsGap {
+		i--
+		if m.FollowsGap {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.PartnerEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartnerEpoch))
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0xe8
+	}
+	if len(m.Partner) > 0 {
+		i -= len(m.Partner)
+		copy(dAtA[i:], m.Partner)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Partner)))
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.RejectionAvailable != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RejectionAvailable))
 		i--
@@ -180,6 +215,19 @@ func (m *FencedInstance) SizeVT() (n int) {
 	}
 	if m.RejectionAvailable != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RejectionAvailable))
+	}
+	l = len(m.Partner)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PartnerEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PartnerEpoch))
+	}
+	if m.FollowsGap {
+		n += 3
+	}
+	if m.WaitUntil != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WaitUntil))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -411,6 +459,96 @@ func (m *FencedInstance) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RejectionAvailable |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 620:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Partner", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Partner = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 621:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartnerEpoch", wireType)
+			}
+			m.PartnerEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PartnerEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 622:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowsGap", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FollowsGap = bool(v != 0)
+		case 623:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitUntil", wireType)
+			}
+			m.WaitUntil = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaitUntil |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

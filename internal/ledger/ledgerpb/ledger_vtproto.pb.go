@@ -3430,6 +3430,18 @@ func (m *Cell) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsSilentSinceGap {
+		i--
+		if m.IsSilentSinceGap {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.NextContactAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextContactAt))
 		i--
@@ -5993,6 +6005,9 @@ func (m *Cell) SizeVT() (n int) {
 	}
 	if m.NextContactAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextContactAt))
+	}
+	if m.IsSilentSinceGap {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15907,6 +15922,26 @@ func (m *Cell) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 620:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSilentSinceGap", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSilentSinceGap = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
