@@ -34,7 +34,7 @@ const (
 
 // exitLog keeps the exits that the ledger has not accepted, for all the cells of
 // a process, so that a job that ends during an outage is credited after a restart.
-// Until its exit, a job's record is its last recovery point out of contact.
+// A job's record also has its last recovery point out of contact, and its claim.
 //
 // An exit is written only if it is still pending after exitSaveDelay, so a
 // connected agent hardly ever syncs. Losing a record is safe, since the job then
@@ -198,8 +198,15 @@ func (l *exitLog) takeUnwritten(minAge time.Duration) (reports []*ledgerpb.Repor
 	defer l.mutex.Unlock()
 	l.isDueSet = false
 	isRewrite = l.recordCount < 0 || l.recordCount > 2*len(l.pending)+minObsoleteExits
+	now := time.Now()
+	for _, entry := range l.pending {
+		if isRewrite && now.Sub(entry.savedAt) >= minAge {
+			minAge = 0 // A new file without a recent record would also lack the point or claim that the old file has for its task.
+			break
+		}
+	}
 	for key, entry := range l.pending {
-		if time.Since(entry.savedAt) < minAge {
+		if now.Sub(entry.savedAt) < minAge {
 			l.scheduleFlushLocked()
 		} else if isRewrite || !entry.isWritten {
 			entry.isWritten = true

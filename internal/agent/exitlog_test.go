@@ -129,3 +129,16 @@ func FuzzDecodeExitLog(f *testing.F) {
 		}
 	})
 }
+
+func TestRewriteOfExitLogKeepsATaskWhoseRecordIsRecent(t *testing.T) {
+	directory := t.TempDir()
+	saveExits(t, mustOpenExitLog(t, directory, nil), 0, 2)
+	log := mustOpenExitLog(t, directory, nil)
+	log.saveExit("p0-c0", &ledgerpb.ExitReport{Instance: &ledgerpb.Instance{TaskId: 1, Epoch: 1}, ExitCode: 1})
+
+	if err := log.flush(time.Hour); err != nil {
+		t.Fatal(err)
+	}
+
+	expectSavedExitCount(t, directory, 2)
+}

@@ -85,6 +85,7 @@ func (p *Planner) recordJobEnd(now int64, cellName string, report *ledgerpb.JobE
 
 // recordExit finishes the task of an instance that has ended, or returns it to the backlog for another attempt.
 func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitReport) *ledgerpb.Result {
+	p.recordSavedPoint(now, cellName, report.LastPoint)
 	old, refusal := p.findUnblockedInstance(cellName, report.Instance)
 	if refusal != nil {
 		return refusal
@@ -207,9 +208,7 @@ func (p *Planner) acknowledgeCheckpoint(now int64, cellName string, report *ledg
 func (p *Planner) registerAgent(now int64, registration *ledgerpb.Registration) *ledgerpb.Result {
 	if cell := p.state.Cell(registration.Cell); cell != nil && cell.Record.Agent.GetDiskId() == registration.Agent.GetDiskId() {
 		for _, point := range registration.Points {
-			if point.IsRecoveryPoint && point.MoveAttempt == 0 {
-				p.acknowledgeCheckpoint(now, registration.Cell, point) // A refusal means that the point is obsolete.
-			}
+			p.recordSavedPoint(now, registration.Cell, point)
 		}
 	}
 	return p.liveness.RegisterAgent(now, registration)

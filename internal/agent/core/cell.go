@@ -34,7 +34,7 @@ type Config struct {
 	Name string
 	// StoredObjects lists the objects in the cell's chunk store.
 	StoredObjects []uint64
-	// Exits lists the exits and points that an earlier process saved. Some may be obsolete.
+	// Exits lists the job records that an earlier process has passed to Effects.SaveExit. Some may be obsolete.
 	Exits []*ledgerpb.ExitReport
 	// ExitedPrograms lists the last Operation.ExitedProgram of each instance whose directories have survived, and that Exits lacks.
 	ExitedPrograms []*ExitedProgram
@@ -73,9 +73,6 @@ type Cell struct {
 	// isCopyQueueStale is set if a periodic copy that waited may now begin.
 	isCopyQueueStale bool
 
-	// savedPoints are those of an earlier process, until the first schedule.
-	savedPoints []*ledgerpb.CheckpointReport
-
 	jobs jobTable
 	// visitedJobs lists the jobs that the current Advance has looked at.
 	visitedJobs []*job
@@ -105,20 +102,14 @@ func NewCell(config Config, effects Effects) *Cell {
 		o := c.getObject(id)
 		o.isStored, o.scrubbedAt = true, -config.ScrubInterval // The time of its last scrub is unknown.
 	}
-	for _, exit := range config.Exits {
-		if exit.Point == nil {
-			c.getJob(exit.Instance.TaskId).restoreExit(exit)
-		}
-	}
 	for _, program := range config.ExitedPrograms {
 		c.getJob(program.Task.Id).restoreExitedProgram(program)
 	}
+	c.restoreJobRecords(config.Exits)
 	for _, task := range config.ResultOwners {
 		j := c.getJob(task.Id)
 		j.origin, j.directoryOwner = task, task
 	}
-	c.restoreSavedPoints(config.Exits)
-	c.restoreClaims(config.Exits, config.Schedule)
 	c.restoreSchedule(config.Schedule)
 	c.config.Schedule = nil
 	c.config.StoredObjects, c.config.Exits, c.config.ExitedPrograms, c.config.ResultOwners = nil, nil, nil, nil
@@ -194,8 +185,8 @@ func (c *Cell) clearSchedule() {
 	c.isSynchronized, c.hasSchedule = true, true
 	c.stored.isRestored, c.stored.isCurrent = false, false
 	clear(c.reporters)
-	c.forgetSavedPoints()
 	for _, j := range c.jobs.all {
+		c.forgetLostInstance(j)
 		j.handoff, j.report, j.unpacking.reportAt = nil, pendingReport{}, 0
 		if c.setRecord(j, nil); j.claim != nil {
 			j.claim.reportAt = 0

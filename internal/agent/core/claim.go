@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -21,8 +20,6 @@ type claim struct {
 	mayRun bool
 	// offered is the source's record in a handoff, on both of its cells. The source clears it once the partner has answered.
 	offered *ledgerpb.Task
-	// lastPoint is the last recovery point of an instance that an earlier process has lost.
-	lastPoint *ledgerpb.CheckpointReport
 
 	isSaved, isDecided bool
 	retry              backoff
@@ -42,24 +39,6 @@ func (cl *claim) getRecord() *ledgerpb.Claim {
 func (c *Cell) HasClaim(taskID uint64) bool {
 	j := c.findJob(taskID)
 	return j != nil && j.claim != nil
-}
-
-// restoreClaims keeps the claims among the records of Effects.SaveExit, except those whose decision schedule, which may be nil, shows.
-func (c *Cell) restoreClaims(records []*ledgerpb.ExitReport, schedule *agentpb.ScheduleUpdate) {
-	for _, record := range records {
-		if record.Claim == nil {
-			continue
-		}
-		j := c.getJob(record.Instance.TaskId)
-		isDecided := slices.ContainsFunc(schedule.GetTasks(), func(task *ledgerpb.Task) bool { return task.Id == j.id && task.Epoch > record.Claim.Dispatched.Epoch })
-		if j.epoch > record.Instance.Epoch || isDecided && j.phase == phaseAbsent {
-			continue
-		}
-		j.claim = &claim{Claim: record.Claim, isSaved: true}
-		if record.Point.GetCheckpoint() != nil {
-			j.claim.lastPoint = record.Point
-		}
-	}
 }
 
 func (c *Cell) setRecord(j *job, record *ledgerpb.Task) {
@@ -130,9 +109,13 @@ func (c *Cell) advanceClaim(j *job) bool {
 		c.advanceRelease(j)
 	}
 	if c.isSynchronized && c.isDue(j, cl.reportAt) {
+		var lastPoint *ledgerpb.CheckpointReport
+		if isLost {
+			lastPoint = j.findSavedPoint(cl.Epoch)
+		}
 		report := &ledgerpb.ClaimReport{
-			Claim: cl.Claim, WorkDone: max(j.workDone, j.exit.GetWorkDone(), cl.lastPoint.GetCheckpoint().GetWorkDone(), cl.ResumePoint.GetCheckpoint().GetWorkDone()),
-			HasJobEnded: j.phase == phaseExited && !j.isLive() || j.hasEnded, IsLost: isLost, LastPoint: cl.lastPoint,
+			Claim: cl.Claim, WorkDone: max(j.workDone, j.exit.GetWorkDone(), lastPoint.GetCheckpoint().GetWorkDone(), cl.ResumePoint.GetCheckpoint().GetWorkDone()),
+			HasJobEnded: j.phase == phaseExited && !j.isLive() || j.hasEnded, IsLost: isLost, LastPoint: lastPoint,
 		}
 		delete(c.reporters, cl.reportNumber)
 		cl.reportNumber, cl.reportAt = c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_Claim{Claim: report}}), Never
@@ -159,8 +142,7 @@ func (c *Cell) saveClaim(j *job) {
 	if j.operation != nil || !c.isDue(j, cl.retry.retryAt) {
 		return
 	}
-	instance := &ledgerpb.Instance{TaskId: j.id, Epoch: cmp.Or(cl.Epoch, cl.Dispatched.Epoch)}
-	c.effects.SaveExit(&ledgerpb.ExitReport{Instance: instance, Claim: cl.Claim, Point: &ledgerpb.CheckpointReport{}})
+	c.saveJobRecord(j)
 	c.startJobOperation(j, &Operation{Kind: OperationSync, Task: cmp.Or(cl.offered, j.task), Claim: cl.Claim})
 }
 
@@ -179,13 +161,7 @@ func (c *Cell) completeClaimOperation(j *job, operation *Operation, result Resul
 // completeAdoption makes the job's instance an ordinary one, also on the disk.
 func (c *Cell) completeAdoption(j *job) {
 	c.endClaim(j)
-	for _, saved := range [...]**ledgerpb.ExitReport{&j.onboard.saved, &j.exit} {
-		if (*saved).GetClaim() != nil {
-			*saved = ledger.CopyMessage(*saved)
-			(*saved).Claim = nil
-			c.effects.SaveExit(*saved)
-		}
-	}
+	c.saveJobRecord(j)
 }
 
 // discardClaim ends the job's claim, if it has one, together with its instance. The result of that is never offered, since it may not continue the checkpoint.
@@ -197,13 +173,13 @@ func (c *Cell) discardClaim(j *job) {
 		c.removeInstance(j)
 	}
 	c.endClaim(j)
+	c.dropJobRecord(j)
 }
 
 func (c *Cell) endClaim(j *job) {
 	if j.operation != nil && j.operation.Kind == OperationOffer {
 		c.cancelOperation(j)
 	}
-	c.effects.ForgetExit(j.id)
 	delete(c.reporters, j.claim.reportNumber)
 	j.claim = nil
 	c.deriveTask(j)

@@ -24,9 +24,9 @@ type Effects interface {
 	RecordEvent(event *umbrav1.JobEvent)
 	// AcknowledgeRequests answers the checkpoint requests of a task up to and including requestID.
 	AcknowledgeRequests(taskID, requestID uint64)
-	// SaveExit persists a task's last exit or point in the background, for Config.Exits after a restart.
+	// SaveExit replaces a task's record in the background, for Config.Exits after a restart.
 	SaveExit(exit *ledgerpb.ExitReport)
-	// ForgetExit states that a saved exit is no longer needed.
+	// ForgetExit states that a task's record is no longer needed. A restart may still find it.
 	ForgetExit(taskID uint64)
 }
 

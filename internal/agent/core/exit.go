@@ -162,8 +162,7 @@ func (c *Cell) sealExit(j *job) {
 	if j.commit.content != nil {
 		j.exit.Result, j.exit.CountsOutputsAhead = j.describeCommit(), true
 	}
-	j.exit.Claim = j.claim.getRecord()
-	c.effects.SaveExit(j.exit)
+	c.saveJobRecord(j)
 	c.wakeStages(j)
 	if j.isLive() { // Its timeout may yet be revoked.
 		if j.commit.content != nil {
@@ -182,9 +181,6 @@ func (c *Cell) sealExit(j *job) {
 
 // restoreExit recreates an exited instance from what Effects.SaveExit saved.
 func (j *job) restoreExit(exit *ledgerpb.ExitReport) {
-	if exit.Instance.Epoch < j.epoch {
-		return
-	}
 	result := exit.Result
 	j.instance = instance{
 		phase: phaseExited, epoch: exit.Instance.Epoch, exit: exit, hasEnded: true,

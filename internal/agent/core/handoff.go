@@ -95,7 +95,7 @@ func (j *job) savesOnRequest() bool {
 
 // getSavedWork returns the work in the newest version of the job that is known to be stored.
 func (j *job) getSavedWork() int64 {
-	return max(ledger.GetResumePoint(j.task).GetWorkDone(), j.onboard.saved.GetPoint().GetCheckpoint().GetWorkDone())
+	return max(ledger.GetResumePoint(j.task).GetWorkDone(), j.savedPoint.GetCheckpoint().GetWorkDone())
 }
 
 // isRestartLate reports whether a restart from savedWork would repeat work and miss the job's deadline. Such a job can finish only on this cell.
@@ -141,10 +141,10 @@ func (j *job) isHandoffVerified() bool {
 
 // releaseJob ends the job's dispatched epoch on this cell, so that its partner may continue from resumePoint.
 func (c *Cell) releaseJob(j *job, resumePoint *ledgerpb.CheckpointReport) {
-	if j.phase != phaseAbsent {
+	j.claim = &claim{Claim: &ledgerpb.Claim{Dispatched: &ledgerpb.Instance{TaskId: j.id, Epoch: j.record.Epoch}, ResumePoint: resumePoint}, offered: j.record}
+	if j.savedPoint = nil; j.phase != phaseAbsent {
 		c.removeInstance(j)
 	}
-	j.claim = &claim{Claim: &ledgerpb.Claim{Dispatched: &ledgerpb.Instance{TaskId: j.id, Epoch: j.record.Epoch}, ResumePoint: resumePoint}, offered: j.record}
 	c.deriveTask(j)
 	c.saveClaim(j)
 }
@@ -172,6 +172,7 @@ func (c *Cell) AcceptHandoff(peerCell string, offer *ledgerpb.HandoffOffer) erro
 		return fmt.Errorf("the schedule of cell %s does not share object %d with %q", c.config.Name, task.Id, peerCell)
 	}
 	key, j := instanceKey{task.Id, epoch}, c.getJob(task.Id)
+	c.discardObsoleteRecord(j, task)
 	if c.wakeJob(task.Id); c.handoffs.accepted[key] || j.claim != nil || j.phase != phaseAbsent || offer.Exit != nil && j.operation != nil || j.record.GetEpoch() > task.Epoch || c.isOwner(j) {
 		return nil
 	}

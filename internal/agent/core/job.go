@@ -33,6 +33,9 @@ type job struct {
 	instance
 	// claim is set from the end of a dispatched instance out of contact until the planner has decided what follows it.
 	claim *claim
+	// savedPoint is the last point that saveJobRecord has got, or nil. hasRecord is set while Effects.SaveExit keeps a record of the job.
+	savedPoint *ledgerpb.CheckpointReport
+	hasRecord  bool
 
 	operation *Operation
 	// isCancelled is set once the result of operation is no longer of use.
@@ -244,9 +247,6 @@ func (c *Cell) removeInstance(j *job) {
 	if j.isLive() {
 		c.recordEvent(j, &umbrav1.JobEvent{Kind: umbrav1.JobEventKind_JOB_EVENT_KIND_STOPPED})
 	}
-	if j.phase == phaseExited || j.onboard.saved != nil {
-		c.effects.ForgetExit(j.id)
-	}
 	j.hasUnsavedLogs = j.phase >= phaseRunning && j.origin.GetSpec().GetExec() != nil && !c.hasCommittedResult(j)
 	j.phase = phaseAbsent
 	c.setLessee(j, false)
@@ -256,6 +256,9 @@ func (c *Cell) removeInstance(j *job) {
 	c.dropMove(j)
 	delete(c.reporters, j.report.number)
 	j.instance, j.prepared = instance{}, nil
+	if j.claim == nil {
+		c.dropJobRecord(j)
+	}
 	if o := c.findObject(j.id); o != nil {
 		c.queueObject(o)
 	}
@@ -272,7 +275,7 @@ func (c *Cell) advanceAbsentJob(j *job) {
 	case j.directoryOwner != nil && (j.task == nil || j.prepared == nil):
 		c.stopInstance(j)
 	case j.task == nil:
-		j.isObsolete = true
+		j.isObsolete = !j.hasRecord
 	case ledger.IsEvicted(j.task):
 	case ledger.IsCollecting(j.task):
 		c.reportMissingResult(j)

@@ -19,8 +19,6 @@ type onboardPoints struct {
 	replaced, obsolete *ledgerpb.Content
 	// usesUnreservedStorage is set once the instance has replaced a version.
 	usesUnreservedStorage bool
-	// saved is the last point of the instance that Effects.SaveExit has got, or nil.
-	saved *ledgerpb.ExitReport
 }
 
 // RequestLocalPoint is RequestCheckpoint for a request that is answered once its version is on the cell's own disk.
@@ -33,28 +31,6 @@ func (c *Cell) RequestLocalPoint(taskID, epoch uint64) (requestID uint64) {
 	return j.lastRequestID
 }
 
-// ListSavedPoints returns the value of Registration.Points.
-func (c *Cell) ListSavedPoints() []*ledgerpb.CheckpointReport { return c.savedPoints }
-
-// restoreSavedPoints keeps the points among the records of Effects.SaveExit, except those of jobs that have exited since.
-func (c *Cell) restoreSavedPoints(records []*ledgerpb.ExitReport) {
-	for _, record := range records {
-		if record.Point.GetCheckpoint() != nil && record.Claim == nil && c.findJob(record.Instance.TaskId) == nil {
-			c.savedPoints = append(c.savedPoints, record.Point)
-		}
-	}
-}
-
-// forgetSavedPoints follows a full schedule, which shows what the planner has made of them.
-func (c *Cell) forgetSavedPoints() {
-	for _, point := range c.savedPoints {
-		if j := c.findJob(point.Instance.TaskId); j == nil || j.claim == nil { // A claim has replaced the record.
-			c.effects.ForgetExit(point.Instance.TaskId)
-		}
-	}
-	c.savedPoints = nil
-}
-
 // hasOnlyLocalRequests reports whether the job waits, and a version on its own disk would answer it.
 func (j *job) hasOnlyLocalRequests() bool {
 	return j.lastRequestID > j.answeredRequestID && j.onboard.lastCommitRequestID <= j.answeredRequestID && !j.hasFinalRequest()
@@ -63,7 +39,7 @@ func (j *job) hasOnlyLocalRequests() bool {
 // chooseOnboardPoint begins a version that needs no contact, if one is due. It returns false if chooseCommit has the choice.
 func (c *Cell) chooseOnboardPoint(j *job) bool {
 	pending, isRequested := j.commit, j.hasOnlyLocalRequests()
-	if !c.isSynchronized && pending != nil && pending.isCaptured && !pending.isPartOfMove() && j.onboard.saved.GetPoint().GetCheckpoint().GetContent() != pending.content {
+	if !c.isSynchronized && pending != nil && pending.isCaptured && !pending.isPartOfMove() && j.savedPoint.GetCheckpoint().GetContent() != pending.content {
 		c.persistPoint(j) // The ledger may have recorded this version, and then adopts no resumption from an earlier one.
 	}
 	if j.move != nil && j.move.hasBegun() || !isRequested && !c.isOnboardPointDue(j) {
@@ -132,11 +108,11 @@ func (c *Cell) saveOnboardPoint(j *job) {
 	}
 }
 
-// persistPoint makes the job's captured commit its record in Effects.SaveExit.
+// persistPoint makes the job's captured commit the point of its record.
 func (c *Cell) persistPoint(j *job) {
-	j.onboard.saved = &ledgerpb.ExitReport{Instance: j.getInstance(), Claim: j.claim.getRecord(), Point: &ledgerpb.CheckpointReport{
+	j.savedPoint = &ledgerpb.CheckpointReport{
 		Instance: j.getInstance(), Checkpoint: j.describeCommit(), IsRecoveryPoint: ledger.NeedsObject(j.task.Spec),
 		Receipts: []*ledgerpb.Receipt{c.makeOwnReceipt(c.findObject(j.id).getRecord().GetReplicas())},
-	}}
-	c.effects.SaveExit(j.onboard.saved)
+	}
+	c.saveJobRecord(j)
 }

@@ -95,7 +95,7 @@ func (c *Cell) reportCommit(j *job) {
 			Instance: exit.Instance, ExitCode: exit.ExitCode, Failure: exit.Failure, WorkDone: exit.WorkDone,
 			ExitedAt: exit.ExitedAt, Interrupted: exit.Interrupted, Result: checkpoint, Receipts: pending.receipts,
 			SuspectedCellFault: exit.SuspectedCellFault, EngineFault: exit.EngineFault, Usage: exit.Usage, IsPlanned: exit.IsPlanned,
-			CountsOutputsAhead: exit.CountsOutputsAhead, IsOutOfMemory: exit.IsOutOfMemory, IsTimedOut: exit.IsTimedOut,
+			CountsOutputsAhead: exit.CountsOutputsAhead, IsOutOfMemory: exit.IsOutOfMemory, IsTimedOut: exit.IsTimedOut, LastPoint: j.findUnrecordedPoint(),
 		}}
 	} else {
 		request := &ledgerpb.CheckpointReport{Instance: j.getInstance(), Checkpoint: checkpoint, Receipts: pending.receipts, TransferredBytes: pending.priorBytes + pending.bytesSent}

@@ -73,14 +73,13 @@ func (c *Cell) restoreSchedule(schedule *agentpb.ScheduleUpdate) {
 	c.applyRecords(schedule)
 	for _, task := range schedule.Tasks {
 		j, epoch := c.findJob(task.Id), ledger.GetGrantedEpoch(task, c.config.Name)
+		c.discardObsoleteRecord(j, task)
 		if epoch == 0 || task.Cell != c.config.Name || task.Phase != ledger.PhaseActive || j.claim != nil || j.phase != phaseAbsent {
 			continue
 		}
 		resumePoint := &ledgerpb.CheckpointReport{Checkpoint: ledger.GetResumePoint(task)}
-		for _, point := range c.savedPoints {
-			if point.Instance.TaskId == j.id && point.Instance.Epoch == task.Epoch && ledger.CompareVersions(point.Checkpoint.Content, ledger.GetLastVersion(task)) > 0 {
-				resumePoint = point
-			}
+		if point := j.findSavedPoint(task.Epoch); ledger.CompareVersions(point.GetCheckpoint().GetContent(), ledger.GetLastVersion(task)) > 0 {
+			resumePoint = point
 		}
 		j.claim = &claim{Claim: &ledgerpb.Claim{Dispatched: &ledgerpb.Instance{TaskId: j.id, Epoch: task.Epoch}, Epoch: epoch, ResumePoint: resumePoint}, mayRun: true}
 		c.deriveTask(j)

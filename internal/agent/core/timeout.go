@@ -34,9 +34,5 @@ func (c *Cell) reviewTimeout(j *job) {
 	// The stored result repeats an earlier state, and a restore would take it for the job's end until a version follows it.
 	j.checkpointAt, j.capturedWork = c.now, -1
 	j.progressAt, j.progressSentAt = c.now, 0
-	if j.onboard.saved != nil {
-		c.effects.SaveExit(j.onboard.saved)
-	} else {
-		c.effects.ForgetExit(j.id)
-	}
+	c.saveJobRecord(j)
 }

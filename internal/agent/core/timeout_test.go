@@ -72,7 +72,7 @@ func TestRaisedLimitRevokesATimeout(t *testing.T) {
 					h.complete(operation.Kind, core.Result{Status: core.StatusFailed})
 				}
 				h.capture(core.PurposePeriodic)
-				if len(h.savedExits) > 0 || slices.Contains(h.eventKinds, umbrav1.JobEventKind_JOB_EVENT_KIND_EXITED) {
+				if record := h.savedExits[task.Id]; record != nil && record.Point == nil || slices.Contains(h.eventKinds, umbrav1.JobEventKind_JOB_EVENT_KIND_EXITED) {
 					t.Errorf("saved exits = %v, events = %v, expected no exit", h.savedExits, h.eventKinds)
 				}
 			})

@@ -1468,7 +1468,9 @@ type ExitReport struct {
 	// It has no checkpoint if the record holds only claim.
 	Point *CheckpointReport `protobuf:"bytes,420,opt,name=point,proto3" json:"point,omitempty"`
 	// Only on an agent's disk: the ledger may not have adopted the instance.
-	Claim         *Claim `protobuf:"bytes,421,opt,name=claim,proto3" json:"claim,omitempty"`
+	Claim *Claim `protobuf:"bytes,421,opt,name=claim,proto3" json:"claim,omitempty"`
+	// The last recovery point that the instance has saved. A report omits it after a success, and if the ledger has it.
+	LastPoint     *CheckpointReport `protobuf:"bytes,422,opt,name=last_point,json=lastPoint,proto3" json:"last_point,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1618,6 +1620,13 @@ func (x *ExitReport) GetPoint() *CheckpointReport {
 func (x *ExitReport) GetClaim() *Claim {
 	if x != nil {
 		return x.Claim
+	}
+	return nil
+}
+
+func (x *ExitReport) GetLastPoint() *CheckpointReport {
+	if x != nil {
+		return x.LastPoint
 	}
 	return nil
 }
@@ -2714,7 +2723,7 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x11is_recovery_point\x18< \x01(\bR\x0fisRecoveryPoint\x12 \n" +
 	"\vpaused_time\x18\xe0\x03 \x01(\x03R\n" +
 	"pausedTime\x12)\n" +
-	"\x05usage\x18Z \x01(\v2\x13.umbra.ledger.UsageR\x05usage\"\xd4\x05\n" +
+	"\x05usage\x18Z \x01(\v2\x13.umbra.ledger.UsageR\x05usage\"\x94\x06\n" +
 	"\n" +
 	"ExitReport\x122\n" +
 	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\x12\x1b\n" +
@@ -2735,7 +2744,9 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x05usage\x18Z \x01(\v2\x13.umbra.ledger.UsageR\x05usage\x121\n" +
 	"\x14counts_outputs_ahead\x18\xa0\x01 \x01(\bR\x12countsOutputsAhead\x125\n" +
 	"\x05point\x18\xa4\x03 \x01(\v2\x1e.umbra.ledger.CheckpointReportR\x05point\x12*\n" +
-	"\x05claim\x18\xa5\x03 \x01(\v2\x13.umbra.ledger.ClaimR\x05claim\"k\n" +
+	"\x05claim\x18\xa5\x03 \x01(\v2\x13.umbra.ledger.ClaimR\x05claim\x12>\n" +
+	"\n" +
+	"last_point\x18\xa6\x03 \x01(\v2\x1e.umbra.ledger.CheckpointReportR\tlastPoint\"k\n" +
 	"\x12MoveProgressReport\x122\n" +
 	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\x12!\n" +
 	"\fmove_attempt\x18\x02 \x01(\x04R\vmoveAttempt\"\xac\x01\n" +
@@ -2932,33 +2943,34 @@ var file_ledger_ledgerpb_report_proto_depIdxs = []int32{
 	36, // 45: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
 	17, // 46: umbra.ledger.ExitReport.point:type_name -> umbra.ledger.CheckpointReport
 	3,  // 47: umbra.ledger.ExitReport.claim:type_name -> umbra.ledger.Claim
-	1,  // 48: umbra.ledger.MoveProgressReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 49: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
-	27, // 50: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
-	38, // 51: umbra.ledger.InventoryReport.sensed_limit:type_name -> umbra.ledger.LimitStep
-	25, // 52: umbra.ledger.InventoryReport.notices:type_name -> umbra.ledger.TaskNotice
-	39, // 53: umbra.ledger.InventoryReport.previous_record:type_name -> umbra.ledger.Cell
-	24, // 54: umbra.ledger.InventoryReport.discarded_instances:type_name -> umbra.ledger.DiscardedInstance
-	40, // 55: umbra.ledger.DiscardedInstance.logs:type_name -> umbra.ledger.UnsavedLogs
-	41, // 56: umbra.ledger.TaskNotice.amendment:type_name -> umbra.ledger.Amendment
-	27, // 57: umbra.ledger.TaskNotice.requeue:type_name -> umbra.ledger.StoredVersion
-	42, // 58: umbra.ledger.TaskNotice.last_version:type_name -> umbra.ledger.Content
-	41, // 59: umbra.ledger.TaskNotice.final_amendment:type_name -> umbra.ledger.Amendment
-	43, // 60: umbra.ledger.TaskNotice.rejection:type_name -> umbra.ledger.Decision
-	25, // 61: umbra.ledger.TaskNotices.notices:type_name -> umbra.ledger.TaskNotice
-	35, // 62: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	28, // 63: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
-	30, // 64: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
-	40, // 65: umbra.ledger.ListedVersions.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
-	35, // 66: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	28, // 67: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
-	44, // 68: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
-	1,  // 69: umbra.ledger.DrawReport.instance:type_name -> umbra.ledger.Instance
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	17, // 48: umbra.ledger.ExitReport.last_point:type_name -> umbra.ledger.CheckpointReport
+	1,  // 49: umbra.ledger.MoveProgressReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 50: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
+	27, // 51: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
+	38, // 52: umbra.ledger.InventoryReport.sensed_limit:type_name -> umbra.ledger.LimitStep
+	25, // 53: umbra.ledger.InventoryReport.notices:type_name -> umbra.ledger.TaskNotice
+	39, // 54: umbra.ledger.InventoryReport.previous_record:type_name -> umbra.ledger.Cell
+	24, // 55: umbra.ledger.InventoryReport.discarded_instances:type_name -> umbra.ledger.DiscardedInstance
+	40, // 56: umbra.ledger.DiscardedInstance.logs:type_name -> umbra.ledger.UnsavedLogs
+	41, // 57: umbra.ledger.TaskNotice.amendment:type_name -> umbra.ledger.Amendment
+	27, // 58: umbra.ledger.TaskNotice.requeue:type_name -> umbra.ledger.StoredVersion
+	42, // 59: umbra.ledger.TaskNotice.last_version:type_name -> umbra.ledger.Content
+	41, // 60: umbra.ledger.TaskNotice.final_amendment:type_name -> umbra.ledger.Amendment
+	43, // 61: umbra.ledger.TaskNotice.rejection:type_name -> umbra.ledger.Decision
+	25, // 62: umbra.ledger.TaskNotices.notices:type_name -> umbra.ledger.TaskNotice
+	35, // 63: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	28, // 64: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
+	30, // 65: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
+	40, // 66: umbra.ledger.ListedVersions.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
+	35, // 67: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	28, // 68: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
+	44, // 69: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
+	1,  // 70: umbra.ledger.DrawReport.instance:type_name -> umbra.ledger.Instance
+	71, // [71:71] is the sub-list for method output_type
+	71, // [71:71] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_report_proto_init() }
