@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/server"
 	"github.com/kobalt-orbital/umbra/internal/server/backup"
 )
@@ -34,12 +36,27 @@ Either holds the cluster's signing keys, so protect it like a server's credentia
 		path := arguments[0]
 		if *follows {
 			logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
-			return backup.Archiver{Cluster: cluster.Client, Directory: path, Logger: logger, MinSegmentBytes: backup.DefaultMinSegmentBytes}.Run(command.Context())
+			return backup.Archiver{LoadConfig: newConfigReloader(command, cluster), Directory: path, Logger: logger, MinSegmentBytes: backup.DefaultMinSegmentBytes}.Run(command.Context())
 		}
 		summaries, err := backup.Create(command.Context(), cluster.Client, path, filepath.Dir(path))
 		return printBackupSummaries(command, summaries, err)
 	})
 	return command
+}
+
+// newConfigReloader returns a function that reads the configuration of cluster again, with the operator's token as its only one.
+func newConfigReloader(command *cobra.Command, cluster *connection) func() (*client.Config, error) {
+	return func() (*client.Config, error) {
+		config := cluster.config
+		// A pipe can be read only once.
+		if info, err := os.Stat(getFlagOrEnvironment(command, "config", "UMBRA_CONFIG")); err == nil && info.Mode().IsRegular() {
+			if config, err = loadConfig(command); err != nil {
+				return nil, err
+			}
+		}
+		token := cmp.Or(os.Getenv("UMBRA_TOKEN"), selectOperatorToken(config, cluster.tenant))
+		return &client.Config{Endpoints: config.Endpoints, CAFile: config.CAFile, Token: token}, nil
+	}
 }
 
 func newBackupVerifyCommand() *cobra.Command {

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"fmt"
+	"io"
 	"iter"
 	"os"
 	"path/filepath"
@@ -85,6 +86,31 @@ func openGeneration(path string, baseNumber int) (*File, error) {
 		file.segmentPaths = append(file.segmentPaths, joinNumberedPath(path, number, segmentExtension))
 	}
 	return file, nil
+}
+
+// verifyChecksums reads every entry of the base and every segment of the generation at path.
+func verifyChecksums(path string) error {
+	file, err := openArchive(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for shardID := range file.Manifest.ShardCount {
+		snapshot, err := file.OpenSnapshot(shardID)
+		if err == nil {
+			_, err = io.Copy(io.Discard, snapshot)
+			snapshot.Close()
+		}
+		if err != nil {
+			return fmt.Errorf("the base of %s: shard %d: %w", path, shardID, err)
+		}
+	}
+	for _, segmentPath := range file.segmentPaths {
+		if _, err := readEnd(segmentPath); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // readEnd returns the first record of the segment that would follow the one at path.

@@ -23,6 +23,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
@@ -35,7 +36,7 @@ func (c testCluster) startArchiver(path string, minSegmentBytes int64) (stop fun
 	ctx, cancel := context.WithCancel(c.Context())
 	var running sync.WaitGroup
 	running.Go(func() {
-		archiver := backup.Archiver{Cluster: c.Operator, Directory: path, Logger: slog.New(slog.NewTextHandler(c.Output(), nil)), MinSegmentBytes: minSegmentBytes}
+		archiver := backup.Archiver{LoadConfig: func() (*client.Config, error) { return c.Config, nil }, Directory: path, Logger: slog.New(slog.NewTextHandler(c.Output(), nil)), MinSegmentBytes: minSegmentBytes}
 		if err := archiver.Run(ctx); err != nil {
 			c.Error(err)
 		}

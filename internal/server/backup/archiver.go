@@ -13,14 +13,12 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/base/durable"
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
-	"github.com/kobalt-orbital/umbra/internal/cluster/directory/directorypb"
 	"github.com/kobalt-orbital/umbra/internal/server/backup/backuppb"
 )
 
@@ -36,15 +34,18 @@ const (
 
 // Archiver keeps an archive current with a cluster's commits.
 type Archiver struct {
-	Cluster   *client.Client
-	Directory string
-	Logger    *slog.Logger
+	// LoadConfig is called again when the cluster's directory changes, and while no server answers.
+	LoadConfig func() (*client.Config, error)
+	Directory  string
+	Logger     *slog.Logger
 	// A new base replaces the segments once they exceed both MinSegmentBytes and twice the present base.
 	// That bounds the size of the archive, and the time of a restore.
 	MinSegmentBytes int64
+
+	source *source
 }
 
-// Run archives until ctx ends, and then returns nil. It waits for a cluster that is unavailable.
+// Run archives until ctx ends, and then returns nil. It waits for a cluster that is unavailable, but not for one that refuses it.
 func (a Archiver) Run(ctx context.Context) error {
 	if info, err := os.Stat(a.Directory); err == nil && !info.IsDir() {
 		return fmt.Errorf("%s is a file, expected the directory of an archive or a new name", a.Directory)
@@ -57,104 +58,153 @@ func (a Archiver) Run(ctx context.Context) error {
 		return fmt.Errorf("lock archive %s, which another process may be writing: %w", a.Directory, err)
 	}
 	defer lock.Close()
-	for mayResume := true; ; mayResume = false {
-		err := a.archiveGeneration(ctx, mayResume)
-		if ctx.Err() != nil {
-			return nil
-		} else if status.Code(err) != codes.OutOfRange {
+	resumed, archived, err := a.resumeGeneration()
+	if err != nil {
+		return err
+	}
+	if a.source, err = openSource(a.LoadConfig, archived, a.Logger); err != nil {
+		return err
+	}
+	defer a.source.close()
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.Go(func() error { a.source.maintainConnections(groupCtx); return nil })
+	group.Go(func() error { return a.runGenerations(groupCtx, group, resumed) })
+	if err := group.Wait(); ctx.Err() == nil {
+		return fmt.Errorf("archive %s: %w", a.Directory, err)
+	}
+	return nil
+}
+
+// runGenerations begins a new generation whenever a shard cannot continue the last one. writer is nil if there is none to resume.
+// A base needs every shard, so the other shards continue the previous generation until the new one has its base.
+func (a Archiver) runGenerations(ctx context.Context, group *errgroup.Group, writer *generationWriter) (err error) {
+	stopPrevious := func() {}
+	for ; ; writer = nil {
+		if writer == nil {
+			if writer, err = a.createGeneration(ctx); err != nil {
+				return err
+			}
+		}
+		if _, err := writer.beginSegment(); err != nil {
 			return err
 		}
-		a.Logger.Warn("the cluster cannot continue the archive, so a new generation begins", "error", err)
-	}
-}
-
-// archiveGeneration writes to one generation until ctx ends or a shard fails.
-func (a Archiver) archiveGeneration(ctx context.Context, mayResume bool) error {
-	writer, err := a.selectGeneration(ctx, mayResume)
-	if err != nil {
-		return err
-	}
-	if _, err := writer.beginSegment(); err != nil {
-		return err
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return a.maintainBase(ctx, writer) })
-	for shardCount := uint32(0); ctx.Err() == nil; wait.Sleep(ctx, pollInterval) {
-		for ; shardCount < writer.getDirectory().CountReadyShards(); shardCount++ {
-			shardID := shardCount
-			group.Go(func() error { return a.followShard(ctx, writer, shardID) })
+		baseCtx, interrupt := context.WithCancelCause(ctx)
+		stop := a.startFollowers(ctx, group, writer, interrupt)
+		err := a.maintainBase(baseCtx, writer, stopPrevious)
+		if interrupt(nil); err != nil || ctx.Err() != nil {
+			return err
+		}
+		a.Logger.Warn("the cluster cannot continue the archive, so a new generation begins", "error", context.Cause(baseCtx))
+		if baseNumber, err := findLastNumber(writer.path, baseExtension); err != nil {
+			return err
+		} else if baseNumber > 0 {
+			stopPrevious()
+			stopPrevious = stop
+		} else {
+			stop()
 		}
 	}
-	err = group.Wait()
-	writer.segment.Close() // Every record is synced.
-	return err
 }
 
-// selectGeneration returns the last generation if mayResume is set and it is intact, or else a new one.
-func (a Archiver) selectGeneration(ctx context.Context, mayResume bool) (*generationWriter, error) {
-	present, err := a.readPresentEnd(ctx)
-	if err != nil {
-		return nil, err
-	}
-	number, err := findLastNumber(a.Directory, generationExtension)
-	if err != nil {
-		return nil, err
+// startFollowers follows each present and future shard in group. A shard that cannot continue the generation calls interrupt.
+// stop returns once nothing writes to the generation, and may be called again.
+func (a Archiver) startFollowers(ctx context.Context, group *errgroup.Group, writer *generationWriter, interrupt context.CancelCauseFunc) (stop func()) {
+	stoppableCtx, cancel := context.WithCancel(ctx)
+	stopped := make(chan struct{})
+	group.Go(func() error {
+		defer close(stopped)
+		followers, ctx := errgroup.WithContext(stoppableCtx)
+		for shardCount := uint32(0); ctx.Err() == nil; wait.Sleep(ctx, pollInterval) {
+			for ; shardCount < writer.getDirectory().CountReadyShards(); shardCount++ {
+				shardID := shardCount
+				followers.Go(func() error {
+					err := a.followShard(ctx, writer, shardID)
+					if status.Code(err) != codes.OutOfRange {
+						return err
+					}
+					interrupt(fmt.Errorf("shard %d: %w", shardID, err))
+					return nil
+				})
+			}
+		}
+		err := followers.Wait()
+		writer.closeSegment()
+		if stoppableCtx.Err() != nil {
+			return nil
+		}
+		return err
+	})
+	return func() { cancel(); <-stopped }
+}
+
+// resumeGeneration returns the last generation, or nil unless its end is intact, and the newest intact directory. It needs no server.
+func (a Archiver) resumeGeneration() (_ *generationWriter, archived directory.Directory, _ error) {
+	number, err := a.removeIncompleteGeneration()
+	if err != nil || number == 0 {
+		return nil, archived, err
 	}
 	last := &generationWriter{path: joinNumberedPath(a.Directory, number, generationExtension), number: number}
-	if baseNumber, err := findLastNumber(last.path, baseExtension); number > 0 && err != nil {
-		return nil, err
-	} else if baseNumber == 0 {
-		// Nothing can be restored from it, so it must not displace an earlier generation.
-		if err := os.RemoveAll(last.path); err != nil {
-			return nil, err
-		}
-		number, mayResume = max(0, number-1), false
+	stored, err := Open(last.path)
+	if err != nil {
+		a.Logger.Error("the archive is damaged, so a new generation begins", "error", err)
+		return nil, archived, nil
 	}
-	if number > 0 {
-		stored, err := Open(a.Directory)
-		if err != nil {
-			a.Logger.Error("the archive is damaged, so a new generation begins", "error", err)
-			mayResume = false
-		} else if stored.Close(); !stored.Directory().IsSameCluster(directory.Directory{Directory: present.Directory}) {
-			return nil, fmt.Errorf("archive %s is of another cluster; name another directory", a.Directory)
-		}
+	defer stored.Close()
+	if last.segmentNumber, err = findLastNumber(last.path, segmentExtension); err == nil {
+		last.end, err = readEnd(joinNumberedPath(last.path, last.segmentNumber, segmentExtension))
 	}
-	if mayResume {
-		if last.segmentNumber, err = findLastNumber(last.path, segmentExtension); err == nil {
-			last.end, err = readEnd(joinNumberedPath(last.path, last.segmentNumber, segmentExtension))
-		}
-		return last, err
-	}
-	next := &generationWriter{path: joinNumberedPath(a.Directory, number+1, generationExtension), number: number + 1, end: present}
-	return next, durable.CreateDirectory(next.path)
+	return last, stored.Directory(), err
 }
 
-// readPresentEnd returns the cluster's directory and the last sequence of each shard.
-func (a Archiver) readPresentEnd(ctx context.Context) (*backuppb.SegmentRecord, error) {
+// removeIncompleteGeneration removes the last generation if it has no base, and returns the number of the last one that remains, or 0.
+// Nothing can be restored from it, so it must not displace an earlier generation.
+func (a Archiver) removeIncompleteGeneration() (lastNumber int, _ error) {
+	number, err := findLastNumber(a.Directory, generationExtension)
+	if err != nil || number == 0 {
+		return 0, err
+	}
+	path := joinNumberedPath(a.Directory, number, generationExtension)
+	if baseNumber, err := findLastNumber(path, baseExtension); err != nil || baseNumber > 0 {
+		return number, err
+	}
+	if err := os.RemoveAll(path); err != nil {
+		return 0, err
+	}
+	return a.removeIncompleteGeneration()
+}
+
+// createGeneration returns a generation that begins with the cluster's present directory and sequences.
+func (a Archiver) createGeneration(ctx context.Context) (*generationWriter, error) {
 	end := &backuppb.SegmentRecord{}
 	for shardID := uint32(0); shardID == 0 || shardID < (directory.Directory{Directory: end.Directory}).CountReadyShards(); shardID++ {
-		record, _, err := a.readChanges(ctx, &umbrav1.ReadChangesRequest{Shard: shardID, DirectoryRevision: end.Directory.GetRevision()})
+		reader := &shardReader{source: a.source, shardID: shardID}
+		record, _, err := reader.readChanges(ctx, &umbrav1.ReadChangesRequest{})
 		if err != nil {
 			return nil, err
 		}
 		advanceEnd(end, record)
 	}
-	return end, nil
+	number, err := a.removeIncompleteGeneration()
+	if err != nil {
+		return nil, err
+	}
+	next := &generationWriter{path: joinNumberedPath(a.Directory, number+1, generationExtension), number: number + 1, end: end}
+	return next, durable.CreateDirectory(next.path)
 }
 
 func (a Archiver) followShard(ctx context.Context, writer *generationWriter, shardID uint32) error {
-	request := &umbrav1.ReadChangesRequest{Shard: shardID}
+	reader, request := &shardReader{source: a.source, shardID: shardID}, &umbrav1.ReadChangesRequest{}
 	for ctx.Err() == nil {
 		request.After, request.DirectoryRevision = new(writer.getSequence(shardID)), writer.getDirectory().Revision
-		record, response, err := a.readChanges(ctx, proto.CloneOf(request))
-		if err == nil && len(response.Batches)+len(response.Directory) > 0 {
+		record, response, err := reader.readChanges(ctx, request)
+		if err == nil && (len(response.Batches) > 0 || record.Directory != nil) {
 			err = writer.appendRecord(record)
 		}
 		if err != nil {
 			return err
 		}
 		if response.CompleteUntil != nil {
-			if writer.hasBase.Load() {
+			if writer.isRestorable.Load() {
 				request.ArchivedUntil = response.CompleteUntil
 			}
 			wait.Sleep(ctx, pollInterval)
@@ -163,58 +213,74 @@ func (a Archiver) followShard(ctx context.Context, writer *generationWriter, sha
 	return nil
 }
 
-// readChanges repeats request until the shard answers, and also returns the response as a record.
-func (a Archiver) readChanges(ctx context.Context, request *umbrav1.ReadChangesRequest) (*backuppb.SegmentRecord, *umbrav1.ReadChangesResponse, error) {
-	service := umbrav1.NewBackupServiceClient(a.Cluster)
-	response, err := service.ReadChanges(ctx, request)
-	for (client.IsRetryable(err) || status.Code(err) == codes.DeadlineExceeded) && wait.Sleep(ctx, pollInterval) {
-		a.Logger.Warn("waiting for a shard", "shard", request.Shard, "error", err)
-		response, err = service.ReadChanges(ctx, request)
-	}
+// maintainBase gives the generation an intact base, calls onRestorable, and then replaces the base as Archiver.MinSegmentBytes describes.
+func (a Archiver) maintainBase(ctx context.Context, writer *generationWriter, onRestorable func()) error {
+	baseNumber, err := findLastNumber(writer.path, baseExtension)
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
-	record := &backuppb.SegmentRecord{Shards: []*backuppb.ShardChanges{{Shard: request.Shard, Batches: response.Batches, Sequence: response.Sequence}}}
-	if len(response.Directory) > 0 {
-		record.Directory = &directorypb.Directory{}
-		err = proto.Unmarshal(response.Directory, record.Directory)
+	isIntact := baseNumber > 0
+	if isIntact {
+		if err := verifyChecksums(writer.path); err != nil {
+			a.Logger.Error("the archive is damaged, so it gets a new base", "error", err)
+			isIntact = false
+		}
 	}
-	return record, response, err
-}
-
-// maintainBase gives the generation its first base, and replaces it as Archiver.MinSegmentBytes describes.
-func (a Archiver) maintainBase(ctx context.Context, writer *generationWriter) error {
-	for ; ctx.Err() == nil; wait.Sleep(ctx, pollInterval) {
+	if !isIntact {
+		if err := a.replaceBase(ctx, writer); err != nil || ctx.Err() != nil {
+			return err
+		}
+	}
+	writer.isRestorable.Store(true)
+	onRestorable()
+	a.Logger.Info("following the cluster's commits", "generation", writer.path)
+	for wait.Sleep(ctx, pollInterval) {
 		baseBytes, baseErr := writer.measureFiles(baseExtension)
 		segmentBytes, err := writer.measureFiles(segmentExtension)
-		if err := errors.Join(baseErr, err); err != nil {
-			return err
+		if err = errors.Join(baseErr, err); err == nil && segmentBytes > max(a.MinSegmentBytes, 2*baseBytes) {
+			err = a.replaceBase(ctx, writer)
 		}
-		if baseBytes > 0 && !writer.hasBase.Swap(true) {
-			a.Logger.Info("following the cluster's commits", "generation", writer.path)
-		}
-		if baseBytes > 0 && segmentBytes <= max(a.MinSegmentBytes, 2*baseBytes) {
-			continue
-		}
-		number, err := writer.beginSegment()
 		if err != nil {
 			return err
-		}
-		for err := a.replaceBase(ctx, writer, number); err != nil && ctx.Err() == nil; err = a.replaceBase(ctx, writer, number) {
-			a.Logger.Error("base not created", "error", err)
-			wait.Sleep(ctx, baseRetryDelay)
 		}
 	}
 	return nil
 }
 
-// replaceBase creates the base with the given number. It then removes what precedes that, except one generation.
-func (a Archiver) replaceBase(ctx context.Context, writer *generationWriter, number int) error {
+// replaceBase repeats createBase until it succeeds or ctx ends. While the generation cannot be restored, it returns any error but an outage.
+func (a Archiver) replaceBase(ctx context.Context, writer *generationWriter) error {
+	number, err := writer.beginSegment()
+	if err != nil {
+		return err
+	}
+	for err := a.createBase(ctx, writer, number); err != nil && ctx.Err() == nil; err = a.createBase(ctx, writer, number) {
+		if !writer.isRestorable.Load() && !isTemporary(err) {
+			return fmt.Errorf("create the base: %w", err)
+		}
+		a.Logger.Error("base not created", "error", err)
+		wait.Sleep(ctx, baseRetryDelay)
+	}
+	return nil
+}
+
+// createBase creates the base with the given number. It then removes what precedes that, except one generation.
+func (a Archiver) createBase(ctx context.Context, writer *generationWriter, number int) error {
+	// This finds connections that lead to the archive's cluster.
+	reader := &shardReader{source: a.source}
+	if _, _, err := reader.readChanges(ctx, &umbrav1.ReadChangesRequest{}); err != nil {
+		return err
+	}
 	partialDirectory := filepath.Join(writer.path, partialDirectoryName)
 	if err := errors.Join(os.RemoveAll(partialDirectory), os.Mkdir(partialDirectory, 0o700)); err != nil {
 		return err
 	}
-	if _, err := Create(ctx, a.Cluster, joinNumberedPath(writer.path, number, baseExtension), partialDirectory); err != nil {
+	// The source replaces its connections after it has read the first directory, which must not interrupt the first base.
+	cluster, err := openConnections(reader.lastConnections.target)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	if _, err := Create(ctx, cluster.Client, joinNumberedPath(writer.path, number, baseExtension), partialDirectory); err != nil {
 		return err
 	}
 	return errors.Join(os.Remove(partialDirectory), removeBefore(writer.path, number, baseExtension), removeBefore(writer.path, number, segmentExtension),

@@ -12,9 +12,10 @@ import (
 
 // generationWriter appends to the last segment of one generation. It is safe for concurrent use.
 type generationWriter struct {
-	path    string
-	number  int
-	hasBase atomic.Bool
+	path   string
+	number int
+	// isRestorable is set once the generation is known to have an intact base and intact segments.
+	isRestorable atomic.Bool
 
 	mutex sync.Mutex
 	// end is the first record of the next segment.
@@ -29,6 +30,9 @@ type generationWriter struct {
 func (w *generationWriter) beginSegment() (int, error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if w.writeErr != nil {
+		return 0, w.writeErr
+	}
 	next, err := createSegment(joinNumberedPath(w.path, w.segmentNumber+1, segmentExtension), w.end)
 	if err != nil {
 		return 0, err
@@ -39,6 +43,14 @@ func (w *generationWriter) beginSegment() (int, error) {
 	w.segment = next
 	w.segmentNumber++
 	return w.segmentNumber, err
+}
+
+// closeSegment loses nothing, since every record is synced.
+func (w *generationWriter) closeSegment() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.segment.Close()
+	w.writeErr = os.ErrClosed
 }
 
 func (w *generationWriter) appendRecord(record *backuppb.SegmentRecord) error {
