@@ -215,6 +215,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | The adapter ignored a missing file | [bug-adapter-ignores-missing-file](bug-adapter-ignores-missing-file.md) |
 | Agents of a recreated cluster looked ready and ran nothing | [bug-agent-of-earlier-cluster](bug-agent-of-earlier-cluster.md) |
 | An agent panicked during its shutdown, and lost a result | [bug-agent-panics-at-shutdown](bug-agent-panics-at-shutdown.md) |
+| An archive stopped for good after a rotation of the authority | [bug-archive-outlasts-its-configuration](bug-archive-outlasts-its-configuration.md) |
+| One hung server stopped the archive for 10 s | [bug-archive-stalls-on-hung-server](bug-archive-stalls-on-hung-server.md) |
+| One unavailable shard stopped the archive of the others | [bug-archive-waits-for-every-shard](bug-archive-waits-for-every-shard.md) |
+| A forced recovery lost commits that the archive had | [bug-recovery-ignores-archive](bug-recovery-ignores-archive.md) |
+| The way back to an earlier release lost outputs | [bug-return-to-earlier-release](bug-return-to-earlier-release.md) |
 | An archive of small files was refused as too large | [bug-archive-of-small-files](bug-archive-of-small-files.md) |
 | A shard without platforms kept its share of artifact names | [bug-artifacts-of-emptied-shard](bug-artifacts-of-emptied-shard.md) |
 | Avoided cells kept a job on a cell in maintenance | [bug-avoided-cells-strand-job](bug-avoided-cells-strand-job.md) |

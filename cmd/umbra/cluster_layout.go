@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"log/slog"
 	"strconv"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/server"
+	"github.com/kobalt-orbital/umbra/internal/server/backup"
 )
 
 func newSetReplicasCommand() *cobra.Command {
@@ -69,26 +71,45 @@ func newRebalanceCommand() *cobra.Command {
 func newRecoverCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "recover", Short: "Make a stopped server the only voter of a shard that has lost its quorum for good", Args: cobra.NoArgs,
-		Long: `Force a shard's recovery from one replica. Decisions that this replica lacks are
-lost, so choose the one with the highest index in "umbra cluster status --json".
-Stop every other server that has a replica of the shard, run this, start this
-server, and only then start or replace the others. As after a restore, the agents
-keep their data until "umbra backup report" and "umbra backup finish".`,
-		Example: "  umbra cluster recover --shard 0 --accept-data-loss --credentials-dir /var/lib/umbra/credentials --data-dir /var/lib/umbra/data",
+		Long: `Force a shard's recovery from the newer of one replica and the archive. Decisions
+that both lack are lost, so pass --archive if you have one, and choose the replica
+with the highest lastTerm, and then lastIndex, in "umbra cluster status --json".
+Stop the continuous backup and every server that has a replica of the shard, run
+this, start this server, and only then start or replace the others. As after a
+restore, the agents keep their data until "umbra backup report" and "umbra backup finish".`,
+		Example: "  umbra cluster recover --shard 0 --archive archive --accept-data-loss --credentials-dir /var/lib/umbra/credentials --data-dir /var/lib/umbra/data",
 	}
 	var config server.Config
 	addServerDirectoryFlags(command, &config)
 	shard := command.Flags().Uint32("shard", 0, "the shard's `number`")
+	archivePath := command.Flags().String("archive", "", "`path` of the archive or a backup, which is used if the replica is older, empty or missing")
 	isAccepted := command.Flags().Bool("accept-data-loss", false, "confirm that acknowledged decisions may be lost (required)")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if !*isAccepted {
 			return newUsageError("a forced recovery may lose acknowledged decisions; pass --accept-data-loss to proceed")
 		}
 		config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelWarn}))
-		err := server.RecoverShard(command.Context(), config, *shard)
-		return printOutcome(command, &umbrav1.ShardStatus{Shard: *shard}, err, "This server is now the only voter of shard %d. Start it.", *shard)
+		usesArchive, err := recoverShard(command.Context(), config, *shard, *archivePath)
+		origin := "its own replica"
+		if usesArchive {
+			origin = "the archive"
+		}
+		return printOutcome(command, &umbrav1.ShardStatus{Shard: *shard}, err, "This server is now the only voter of shard %d, with the commits of %s. Start it.", *shard, origin)
 	}
 	return command
+}
+
+// recoverShard uses no archive if archivePath is empty.
+func recoverShard(ctx context.Context, config server.Config, shardID uint32, archivePath string) (usesArchive bool, _ error) {
+	if archivePath == "" {
+		return false, server.RecoverShard(ctx, config, shardID)
+	}
+	file, err := backup.Open(archivePath)
+	if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	return server.RecoverShardWithArchive(ctx, config, shardID, file)
 }
 
 func newAddPlatformCommand() *cobra.Command {

@@ -196,13 +196,16 @@ func (n *Node) indexEntries(r *replay) error {
 	return nil
 }
 
+// ErrEmptyReplica is the error of opening a replica without data with ForceRecovery.
+var ErrEmptyReplica = errors.New("forced recovery needs a replica that holds data, and this one is empty")
+
 // forceRecovery starts a new generation in which this replica is the only voter.
 // If the log is lost, the state machine alone is what survives.
 func (n *Node) forceRecovery(durable Position) error {
 	storage := n.storage
 	if storage.base.Index == 0 {
 		if durable.Index == 0 {
-			return errors.New("forced recovery needs a replica that holds data, and this one is empty")
+			return ErrEmptyReplica
 		}
 		storage.reset(&consensuspb.Base{Index: durable.Index, Term: durable.Term})
 		n.delivered, n.storage.durableIndex = durable, durable.Index

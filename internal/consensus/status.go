@@ -60,6 +60,7 @@ type MemberStatus struct {
 	Learner       bool
 	RecoveryState RecoveryState
 	LastIndex     uint64
+	LastTerm      uint64
 	ClockTrusted  bool
 	DiskHealthy   bool
 	// ClockStep is the member's wall clock minus its trusted time, or 0 if the two agree.
@@ -95,11 +96,11 @@ func (n *Node) getMemberStatus(name string) MemberStatus {
 	status := MemberStatus{Name: name, Learner: !isVoter(n.newestMembership, name)}
 	peer := n.peers.getPeer(name)
 	if name == n.name {
-		status.RecoveryState, status.LastIndex = n.recovery.state, n.last.Index
+		status.RecoveryState, status.LastIndex, status.LastTerm = n.recovery.state, n.last.Index, n.last.Term
 		status.ClockTrusted, status.DiskHealthy = n.clock.isTrusted, n.isDiskHealthy()
 		status.ClockStep, status.QuorumRoundTrip = n.clock.step, n.computeQuorumRoundTrip()
 	} else if n.isReachable(peer) {
-		status.RecoveryState, status.LastIndex = peer.getRecoveryState(), peer.pong.GetLastIndex()
+		status.RecoveryState, status.LastIndex, status.LastTerm = peer.getRecoveryState(), peer.pong.GetLastIndex(), peer.pong.GetLastTerm()
 		status.ClockTrusted, status.DiskHealthy = peer.pong.GetClockTrusted(), peer.pong.GetDiskHealthy()
 		status.ClockStep = time.Duration(peer.pong.GetClockStepNanoseconds())
 		status.QuorumRoundTrip = time.Duration(peer.pong.GetQuorumRoundTripNanoseconds())

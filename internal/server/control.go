@@ -45,7 +45,7 @@ func (s *controlService) GetStatus(_ context.Context, request *serverpb.GetStatu
 		for _, member := range groupStatus.Members {
 			shardStatus.Replicas = append(shardStatus.Replicas, &umbrav1.ReplicaStatus{
 				Server: member.Name, Learner: member.Learner, Standing: member.RecoveryState.String(),
-				LastIndex: member.LastIndex, ClockTrusted: member.ClockTrusted, DiskHealthy: member.DiskHealthy,
+				LastIndex: member.LastIndex, LastTerm: member.LastTerm, ClockTrusted: member.ClockTrusted, DiskHealthy: member.DiskHealthy,
 				ClockStepSeconds: member.ClockStep.Seconds(),
 			})
 		}

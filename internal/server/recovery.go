@@ -13,6 +13,8 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/shard"
 )
 
+var errNoReplica = errors.New("no replica")
+
 // RecoverShard makes a stopped server's replica the only voter of a shard that
 // has lost its quorum for good. Transactions that this replica lacks are lost.
 // Once the server runs again, it adds the other desired replicas back as
@@ -33,8 +35,10 @@ func forceSoleVoter(ctx context.Context, config Config, shardID uint32) (err err
 	}
 	defer func() { err = errors.Join(err, s.Close()) }()
 	path := directory.JoinShardPath(config.DataDirectory, shardID)
-	if _, err := os.Stat(path); err != nil {
-		return fmt.Errorf("server %s has no replica of shard %d: %w", s.name, shardID, err)
+	if _, err := os.Stat(path); errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("server %s has %w of shard %d: %w", s.name, errNoReplica, shardID, err)
+	} else if err != nil {
+		return err
 	}
 	if err := markRecovery(path); err != nil {
 		return err

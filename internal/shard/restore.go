@@ -41,6 +41,34 @@ func ReadState(fs vfs.FS, directory string) (*ledger.State, error) {
 	})
 }
 
+// LacksCommitsOf reports whether the replica in directory lacks the last transaction of the one in committedDirectory, which has only committed ones.
+// A higher sequence does not decide that, because a forced recovery also commits the entries that a deposed leader had only proposed.
+func LacksCommitsOf(fs vfs.FS, directory, committedDirectory string) (lacksCommits bool, _ error) {
+	committed, err := ReadState(fs, committedDirectory)
+	if err != nil || committed.Sequence() == 0 {
+		return false, err
+	}
+	sequence := committed.Sequence()
+	err = useStore(fs, directory, func(opened *store.Store) error {
+		state, _, err := loadState(opened)
+		if lacksCommits = state.Sequence() < sequence; lacksCommits || err != nil {
+			return err
+		}
+		transactions, err := opened.ReadFeed(context.Background(), sequence-1)
+		switch {
+		case err == nil:
+			// Two leaders have not issued one sequence in the same millisecond, since an election lies between them.
+			lacksCommits = transactions[0].Time != committed.Time()
+		case !errors.Is(err, store.ErrCursorExpired):
+			return err
+		case state.IsReconciling() && state.PredatesRestore(sequence):
+			return fmt.Errorf("the replica was already recovered without sequence=%d of the archive, and may have newer commits; move it aside to use the archive", sequence)
+		}
+		return nil
+	})
+	return lacksCommits, err
+}
+
 // Rebase prepares a store that may lack committed transactions to be the start
 // of a new history; see replication.PlanRestore. It erases the log, so the replica
 // must next be opened with ForceRecovery. now is in Unix milliseconds, and platforms are those of the shard.

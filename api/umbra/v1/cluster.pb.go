@@ -467,8 +467,10 @@ type ReplicaStatus struct {
 	DiskHealthy  bool   `protobuf:"varint,6,opt,name=disk_healthy,json=diskHealthy,proto3" json:"disk_healthy,omitempty"`
 	// The server's wall clock minus the time that the shard uses, or 0 if the two agree.
 	ClockStepSeconds float64 `protobuf:"fixed64,7,opt,name=clock_step_seconds,json=clockStepSeconds,proto3" json:"clock_step_seconds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The term of the entry at last_index. Of two replicas, the one with the higher term has more commits, whatever its index.
+	LastTerm      uint64 `protobuf:"varint,8,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -546,6 +548,13 @@ func (x *ReplicaStatus) GetDiskHealthy() bool {
 func (x *ReplicaStatus) GetClockStepSeconds() float64 {
 	if x != nil {
 		return x.ClockStepSeconds
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
 	}
 	return 0
 }
@@ -1816,7 +1825,7 @@ const file_umbra_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"slot_count\x18\t \x01(\rR\tslotCount\x12.\n" +
 	"\x13incoming_slot_count\x18\n" +
-	" \x01(\rR\x11incomingSlotCount\"\xf2\x01\n" +
+	" \x01(\rR\x11incomingSlotCount\"\x8f\x02\n" +
 	"\rReplicaStatus\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12\x18\n" +
 	"\alearner\x18\x02 \x01(\bR\alearner\x12\x1a\n" +
@@ -1825,7 +1834,8 @@ const file_umbra_v1_cluster_proto_rawDesc = "" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12#\n" +
 	"\rclock_trusted\x18\x05 \x01(\bR\fclockTrusted\x12!\n" +
 	"\fdisk_healthy\x18\x06 \x01(\bR\vdiskHealthy\x12,\n" +
-	"\x12clock_step_seconds\x18\a \x01(\x01R\x10clockStepSeconds\"-\n" +
+	"\x12clock_step_seconds\x18\a \x01(\x01R\x10clockStepSeconds\x12\x1b\n" +
+	"\tlast_term\x18\b \x01(\x04R\blastTerm\"-\n" +
 	"\x13CheckRestartRequest\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\"\x16\n" +
 	"\x14CheckRestartResponse\"I\n" +
