@@ -53,8 +53,20 @@ type faultSet struct {
 	*run
 	mutex  sync.Mutex
 	active []*activeFault
-	// processLocks maps a *devcluster.Process to the *sync.Mutex that serializes changes to it.
+	// processLocks maps a *devcluster.Process to its *processLock.
 	processLocks sync.Map
+}
+
+// processLock serializes the changes to a process and to its disk.
+type processLock struct {
+	sync.Mutex
+	// diskLossCount counts the wipes and rollbacks of the disk.
+	diskLossCount int
+}
+
+func (s *faultSet) getProcessLock(process *devcluster.Process) *processLock {
+	lock, _ := s.processLocks.LoadOrStore(process, new(processLock))
+	return lock.(*processLock)
 }
 
 func newFaultSet(r *run) *faultSet {
@@ -92,6 +104,7 @@ func (s *faultSet) begin(ctx context.Context, event *scenario.Fault, processes [
 		}
 		switch event.Action {
 		case scenario.ActionWipe:
+			s.getProcessLock(process).diskLossCount++
 			return filetree.Remove(process.DataDirectory)
 		case scenario.ActionCorrupt:
 			return corruptDisk(process)
@@ -142,6 +155,7 @@ func (s *faultSet) end(ctx context.Context, active *activeFault) {
 	s.changeProcesses(active, func(process *devcluster.Process) error {
 		if active.Action == scenario.ActionRollback {
 			process.Kill()
+			s.getProcessLock(process).diskLossCount++
 			if err := restoreDisk(process, active); err != nil {
 				return err
 			}
@@ -206,9 +220,9 @@ func (s *faultSet) changeProcesses(active *activeFault, change func(*devcluster.
 	var group sync.WaitGroup
 	for _, process := range active.processes {
 		group.Go(func() {
-			lock, _ := s.processLocks.LoadOrStore(process, new(sync.Mutex))
-			lock.(*sync.Mutex).Lock()
-			defer lock.(*sync.Mutex).Unlock()
+			lock := s.getProcessLock(process)
+			lock.Lock()
+			defer lock.Unlock()
 			if err := change(process); err != nil {
 				s.AddError(fmt.Errorf("%s of %s: %w", active.Action, process.Name, err))
 			}

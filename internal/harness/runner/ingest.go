@@ -2,16 +2,22 @@ package runner
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
+	"time"
 
 	"lukechampine.com/blake3"
 
 	"github.com/kobalt-orbital/umbra/internal/agent/spool"
+	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
 	"github.com/kobalt-orbital/umbra/internal/scenario"
 )
+
+const ingestRetryDelay = 250 * time.Millisecond
 
 type artifactKey struct{ tenant, name string }
 
@@ -54,11 +60,28 @@ func (l *load) createArtifact(ctx context.Context, event *scenario.Ingest, conte
 		return fmt.Errorf("no process on this host serves cell %q", event.Cell)
 	}
 	request := &spool.Request{Token: l.cluster.Config.SelectToken(event.Tenant), Tenant: event.Tenant, Name: event.Artifact, PlatformOnly: event.PlatformOnly}
-	entry, err := spool.Add(l.cluster.Processes[index].DataDirectory, event.Cell, request, io.NewSectionReader(content, 0, event.SizeBytes))
-	if err != nil {
-		return err
+	process := l.cluster.Processes[index]
+	lock := l.faults.getProcessLock(process)
+	// As a payload would, it repeats an ingest that the disk has lost, and waits for the agent of a wiped disk to create its spool.
+	for ; ctx.Err() == nil; wait.Sleep(ctx, ingestRetryDelay) {
+		lock.Lock()
+		diskLossCount := lock.diskLossCount
+		entry, err := spool.Add(process.DataDirectory, event.Cell, request, io.NewSectionReader(content, 0, event.SizeBytes))
+		lock.Unlock()
+		if diskLossCount > 0 && errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		err = entry.Wait(ctx)
+		lock.Lock()
+		isDiskIntact := lock.diskLossCount == diskLossCount
+		lock.Unlock()
+		if isDiskIntact {
+			return err
+		}
 	}
-	return entry.Wait(ctx)
+	return ctx.Err()
 }
 
 // waitForInputs keeps a submission from overtaking the uploads and the submissions that it names.

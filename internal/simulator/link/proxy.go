@@ -6,9 +6,13 @@ import (
 	"io"
 	"net"
 	"sync"
+	"time"
 
 	"github.com/kobalt-orbital/umbra/internal/fault"
 )
+
+// acceptRetryDelay follows an error of Accept, such as a lack of file descriptors.
+const acceptRetryDelay = 50 * time.Millisecond
 
 // halfCloser is a TCP or Unix connection.
 type halfCloser interface {
@@ -16,15 +20,35 @@ type halfCloser interface {
 	CloseWrite() error
 }
 
-// Serve relays the connections that fault injectors request on listener, until ctx ends.
+// Serve relays the connections that fault injectors request on a Unix listener, until ctx ends.
 // findRoute returns nil for a connection that crosses no ground link.
-func Serve(ctx context.Context, listener *net.UnixListener, findRoute func(fault.LinkRequest) *Route) {
+func Serve(ctx context.Context, listener net.Listener, findRoute func(fault.LinkRequest) *Route) {
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	var connections sync.WaitGroup
 	defer connections.Wait()
-	for client, err := listener.AcceptUnix(); err == nil; client, err = listener.AcceptUnix() {
-		connections.Go(func() { serveConnection(ctx, client, findRoute) })
+	for {
+		client, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
+			time.Sleep(acceptRetryDelay)
+			continue
+		}
+		connections.Go(func() { serveConnection(ctx, client.(halfCloser), findRoute) })
 	}
+}
+
+// connectForClient is route.Connect, which fails as soon as client abandons its dial. client sends nothing before its answer.
+func connectForClient(ctx context.Context, route *Route, client net.Conn) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		_, _ = client.Read(make([]byte, 1)) // It ends when client closes, or at the deadline below.
+		cancel()
+	})
+	err := errors.Join(route.Connect(ctx), client.SetReadDeadline(time.Now()))
+	watcher.Wait()
+	return errors.Join(err, client.SetReadDeadline(time.Time{}))
 }
 
 func serveConnection(ctx context.Context, client halfCloser, findRoute func(fault.LinkRequest) *Route) {
@@ -40,7 +64,7 @@ func serveConnection(ctx context.Context, client halfCloser, findRoute func(faul
 		_, _ = client.Write([]byte{fault.LinkDirect}) // The client reports a missing answer.
 		return
 	}
-	if route.Connect(ctx) != nil {
+	if connectForClient(ctx, route, client) != nil {
 		return
 	}
 	server, err := new(net.Dialer).DialContext(ctx, "tcp", request.Address)
