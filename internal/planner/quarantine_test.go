@@ -126,6 +126,14 @@ func TestOutageThatCellsShareQuarantinesNone(t *testing.T) {
 		}
 		expectNoQuarantine(s)
 	})
+	t.Run("of one backplane", func(t *testing.T) {
+		s := newTestShard(t, 4, 3)
+		for range 10 {
+			failCopies(s, []string{"p0-c0", "p0-c1", "p0-c2"})
+			s.advance(second)
+		}
+		expectNoQuarantine(s)
+	})
 	t.Run("of the sensors", func(t *testing.T) {
 		s := newTestShard(t, 2, 3)
 		failCopies(s, []string{"p1-c0"})

@@ -113,14 +113,31 @@ func (h *cellHealth) recordSuccess(cellName string, succeeded activity) {
 	delete(h.series, seriesKey{cellName, succeeded})
 }
 
+// isFailing reports whether the series is recent, and has too many peers for one of them to be its cause.
+func (h *cellHealth) isFailing(now int64, key seriesKey) bool {
+	series := h.series[key]
+	return len(series.distinctPeers) >= key.activity.countRequiredPeers() && now-series.lastAt <= maxSeriesGap
+}
+
 // countFailingReceivers returns how many cells have lately failed to receive from several peers.
 func (h *cellHealth) countFailingReceivers(now int64) (cellCount int) {
-	for key, series := range h.series {
-		if key.activity == activityReceive && len(series.distinctPeers) > 1 && now-series.lastAt <= maxSeriesGap {
+	for key := range h.series {
+		if key.activity == activityReceive && h.isFailing(now, key) {
 			cellCount++
 		}
 	}
 	return cellCount
+}
+
+// isFailureShared reports whether copies have lately failed on most cells of the shard, or on most of those that share the named cell's backplane.
+func (m *Monitor) isFailureShared(now int64, cellName string) bool {
+	cells, failingCount := m.replicas.FindPlatformOf(cellName).Cells, 0
+	for _, cell := range cells {
+		if m.health.isFailing(now, seriesKey{cell.Name, activityReceive}) || m.health.isFailing(now, seriesKey{cell.Name, activitySend}) {
+			failingCount++
+		}
+	}
+	return failingCount > 1 && 2*failingCount > len(cells) || !m.isMinority(m.health.countFailingReceivers(now))
 }
 
 // recordFailure counts a failure of the cell, and quarantines the cell if that completes a series.
@@ -145,8 +162,8 @@ func (m *Monitor) recordFailure(now int64, cellName string, failed activity, pee
 		m.GetLastHeartbeat(cellName)-series.firstAt < minSeriesDuration || !m.isMinority(m.health.quarantinedCells.Len()+1) {
 		return
 	}
-	if failed != activityJob && !m.isMinority(m.health.countFailingReceivers(now)) {
-		m.health.series[key] = failureSeries{count: 1, firstAt: now, lastAt: now, distinctPeers: series.distinctPeers} // The cause is shared.
+	if failed != activityJob && m.isFailureShared(now, cellName) {
+		m.health.series[key] = failureSeries{count: 1, firstAt: now, lastAt: now, distinctPeers: series.distinctPeers}
 		return
 	}
 	delete(m.health.series, key)
