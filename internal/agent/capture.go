@@ -130,6 +130,7 @@ func (w *workspace) captureVersion(ctx context.Context, operation *core.Operatio
 			LastProducerID: ledger.FindLastProducerID(task.Spec), FailedDependencyMask: ledger.EncodeFailedDependencies(task.Spec),
 			Tenant: task.Tenant, RequestID: task.RequestId, WorkDone: plan.workDone, OutputCount: operation.OutputCount + uint64(len(plan.addedOutputs)),
 			OutputsAheadCount: result.OutputsAheadCount, Image: w.describeImage(ctx, operation, request), Exit: describeExit(operation.Exit, result),
+			Ancestry: operation.Ancestry,
 		}); err != nil {
 			return err
 		}

@@ -94,7 +94,7 @@ func newCell(a *agent, name, platform string, exits []*ledgerpb.ExitReport) (*ce
 		FindLinkLimiter: a.findLinkLimiter,
 		MayAwait:        c.hasHeatToReceive, OnAbandoned: func(byteCount int64) { c.meter.addBytes(a.getTime(), int(byteCount)) },
 	})
-	config := core.Config{Name: name, Exits: exits, ScrubInterval: a.ScrubInterval.Milliseconds(), ScrubbedID: c.readScrubPosition()}
+	config := core.Config{Name: name, BootID: a.record.GetBootId(), Exits: exits, ScrubInterval: a.ScrubInterval.Milliseconds(), ScrubbedID: c.readScrubPosition()}
 	recoveryErr := c.recoverWorkspaces(&config)
 	storedObjects, err := c.store.ListObjects()
 	for _, id := range storedObjects {

@@ -19,6 +19,8 @@ type snapshotLabel struct {
 	Image       *ledgerpb.Image `json:"image,omitempty"`
 	// OutputsAheadCount is Checkpoint.OutputsAheadCount.
 	OutputsAheadCount uint64 `json:"outputs_ahead_count,omitempty"`
+	// Ancestry is Checkpoint.Ancestry.
+	Ancestry *ledgerpb.Ancestry `json:"ancestry,omitempty"`
 	// Exit lets a restored ledger give a task the outcome of its result.
 	Exit *ledgerpb.StoredExit `json:"exit,omitempty"`
 	// LastProducerID is StoredVersion.LastProducerId.
@@ -61,6 +63,7 @@ func (c *cell) listVersions() ([]*ledgerpb.StoredVersion, error) {
 					LastProducerId: label.LastProducerID, FailedDependencyMask: label.FailedDependencyMask,
 					Checkpoint: &ledgerpb.Checkpoint{
 						Content: describeSnapshot(snapshot), WorkDone: label.WorkDone, OutputCount: label.OutputCount, OutputsAheadCount: label.OutputsAheadCount,
+						Ancestry: label.Ancestry,
 					},
 				})
 			}

@@ -8,8 +8,8 @@ import (
 )
 
 // A blocked task may be dispatched to the cell of its unfinished dependencies, which starts it from their results without the servers.
-// An epoch has one execution, and so one result. The stage has therefore read its committed inputs if each of those
-// instances succeeds under the epoch that the dispatch names. Until then it stays blocked, and commits and records nothing.
+// It stays blocked until the instances that its dispatch names have succeeded, and until then commits and records nothing. Its
+// versions name the results that it has read, which checkAncestry compares with the committed ones.
 
 // GetProducers returns the instances whose success the dispatched task, which may be nil, still awaits.
 func GetProducers(task *ledgerpb.Task) []*ledgerpb.Producer { return GetDispatch(task).GetProducers() }

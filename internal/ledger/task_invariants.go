@@ -29,9 +29,10 @@ func (s *State) checkTask(transaction *ledgerpb.Transaction, old, task *ledgerpb
 	if err := s.checkPlacement(transaction, task); err != nil {
 		return err
 	}
-	if err := findFirstError(s.checkEpoch(old, task), checkResult(old, task), checkCollection(old, task), checkDispatch(transaction.Time, task), checkGrants(old, task), s.checkStage(transaction, old, task), checkPhase(old, task)); err != nil {
+	if err := findFirstError(s.checkEpoch(old, task), checkResult(old, task), checkCollection(old, task), checkDispatch(transaction.Time, task), checkGrants(old, task), s.checkStage(transaction, old, task), checkPhase(old, task), s.checkAncestry(old, task)); err != nil {
 		return err
 	}
+	// A reconciliation adopts versions of fenced epochs, so only their ancestry places them in the chain.
 	if s.IsReconciling() && !IsStarted(old) && CompareVersions(task.Checkpoint.GetContent(), old.GetCheckpoint().GetContent()) > 0 {
 		return nil
 	}

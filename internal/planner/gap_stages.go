@@ -5,7 +5,6 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
-	"github.com/kobalt-orbital/umbra/internal/planner/commit"
 	"github.com/kobalt-orbital/umbra/internal/planner/dependency"
 	"github.com/kobalt-orbital/umbra/internal/planner/gaps"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
@@ -102,7 +101,7 @@ func (p *Planner) findProducersEnd(task *ledgerpb.Task) (end int64) {
 }
 
 // followProducers adds what the transaction's tasks imply for the dispatched stages. A stage stops waiting for
-// an instance that has succeeded. It is recalled with any other end of that instance, and with its own.
+// an instance that has succeeded, and follows one that only delivers a result. It is recalled with any other end of that instance, and with its own.
 func (p *Planner) followProducers(transaction *ledgerpb.Transaction) {
 	if len(p.stages) == 0 && !slices.ContainsFunc(transaction.Tasks, ledger.IsBlocked) {
 		return
@@ -131,11 +130,16 @@ func (p *Planner) followProducers(transaction *ledgerpb.Transaction) {
 			if ledger.IsStarted(task) && isListed && !isOvertaken {
 				continue
 			}
+			isProducer := func(producer *ledgerpb.Producer) bool { return producer.TaskId == task.Id }
 			switch stage := includeTask(transaction, oldStage); {
 			case ledger.GetDispatch(stage) == nil:
 			case isListed && task.Status == ledgerpb.Status_STATUS_SUCCEEDED:
 				dispatch := gaps.EditDispatch(stage)
-				dispatch.Producers = slices.DeleteFunc(slices.Clone(dispatch.Producers), func(producer *ledgerpb.Producer) bool { return producer.TaskId == task.Id })
+				dispatch.Producers = slices.DeleteFunc(slices.Clone(dispatch.Producers), isProducer)
+			case ledger.IsStarted(task) && ledger.HasJobExited(task):
+				dispatch := gaps.EditDispatch(stage)
+				dispatch.Producers = slices.Clone(dispatch.Producers)
+				dispatch.Producers[slices.IndexFunc(dispatch.Producers, isProducer)] = &ledgerpb.Producer{TaskId: task.Id, Epoch: task.Epoch}
 			default:
 				recallStage(now, oldStage, stage)
 				pending = append(pending, stage)
@@ -183,13 +187,4 @@ func recallStage(now int64, old, task *ledgerpb.Task) {
 		lifecycle.DeferOrReject(now, task, dependency.WaitingCause)
 	}
 	task.FencedInstance = nil
-}
-
-// findUnblockedInstance is Committer.FindInstance for a report that would commit something, which a stage may not before its dependencies.
-func (p *Planner) findUnblockedInstance(cellName string, instance *ledgerpb.Instance) (*ledgerpb.Task, *ledgerpb.Result) {
-	task, refusal := p.committer.FindInstance(cellName, instance)
-	if ledger.IsBlocked(task) {
-		return nil, commit.Refuse(ledgerpb.Refusal_REFUSAL_CONFLICT, "the dependencies of task %d have yet to succeed", task.Id)
-	}
-	return task, refusal
 }

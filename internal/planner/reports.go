@@ -86,7 +86,7 @@ func (p *Planner) recordJobEnd(now int64, cellName string, report *ledgerpb.JobE
 // recordExit finishes the task of an instance that has ended, or returns it to the backlog for another attempt.
 func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitReport) *ledgerpb.Result {
 	p.recordSavedPoint(now, cellName, report.LastPoint)
-	old, refusal := p.findUnblockedInstance(cellName, report.Instance)
+	old, refusal := p.findCommittingInstance(now, cellName, report.Instance, report.Result, true)
 	if refusal != nil {
 		return refusal
 	}
@@ -164,7 +164,7 @@ func (p *Planner) failUnreportedTasks(now int64, cell *cellEntry) {
 // acknowledgeCheckpoint commits a checkpoint with its outputs, or records a recovery point. The final
 // checkpoint of a move commits together with the transfer, or aborts a move that would cost the deadline.
 func (p *Planner) acknowledgeCheckpoint(now int64, cellName string, report *ledgerpb.CheckpointReport) *ledgerpb.Result {
-	old, refusal := p.findUnblockedInstance(cellName, report.Instance)
+	old, refusal := p.findCommittingInstance(now, cellName, report.Instance, report.Checkpoint, false)
 	if refusal != nil {
 		return refusal
 	}

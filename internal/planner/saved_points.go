@@ -12,7 +12,7 @@ func (p *Planner) recordSavedPoint(now int64, cellName string, point *ledgerpb.C
 	if !point.GetIsRecoveryPoint() {
 		return
 	}
-	old, refusal := p.findUnblockedInstance(cellName, point.Instance)
+	old, refusal := p.findCommittingInstance(now, cellName, point.Instance, nil, false)
 	if refusal != nil || ledger.CompareVersions(point.Checkpoint.GetContent(), ledger.GetLastVersion(old)) <= 0 {
 		return
 	}

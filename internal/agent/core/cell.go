@@ -32,6 +32,8 @@ const (
 // Config describes a cell at the start of its agent's process.
 type Config struct {
 	Name string
+	// BootID is the Agent.BootId of the process.
+	BootID uint64
 	// StoredObjects lists the objects in the cell's chunk store.
 	StoredObjects []uint64
 	// Exits lists the job records that an earlier process has passed to Effects.SaveExit. Some may be obsolete.

@@ -61,7 +61,7 @@ func (c *Cell) adoptResult(j *job) {
 		phase: phaseExited, epoch: j.task.Epoch, origin: j.task, exit: ledger.CopyMessage(j.exit), hasEnded: true,
 		lastSequence: original.GetSequence(), outputs: j.outputs, outputCount: j.outputCount,
 		unannouncedOutputCount: min(len(j.outputs), int(j.outputCount-ledger.GetResumePoint(j.task).GetOutputCount())),
-		commit:                 &commit{purpose: PurposeResult, original: original},
+		commit:                 &commit{purpose: PurposeResult, original: original, ancestry: j.commit.ancestry},
 	}
 	j.exit.Instance = j.getInstance()
 	if original == nil {

@@ -27,6 +27,7 @@ type commit struct {
 
 	workDone                       int64
 	outputCount, outputsAheadCount uint64
+	ancestry                       *ledgerpb.Ancestry
 	// requestID is the last checkpoint request that the version answers.
 	requestID uint64
 
@@ -194,9 +195,12 @@ func (c *Cell) startCapture(j *job) {
 // describeCapture returns the operation that captures the job's commit.
 func (j *job) describeCapture() *Operation {
 	pending := j.commit
+	if pending.original == nil {
+		pending.ancestry = j.describeAncestry(pending.content.Sequence)
+	}
 	operation := &Operation{
 		Kind: OperationCapture, Content: pending.content, Purpose: pending.purpose, WorkDone: pending.workDone, OutputCount: j.outputCount,
-		HasFailed: j.exit.GetExitCode() != 0 || j.exit.GetFailure() != "", IsPoint: pending.level != levelAcknowledged,
+		HasFailed: j.exit.GetExitCode() != 0 || j.exit.GetFailure() != "", IsPoint: pending.level != levelAcknowledged, Ancestry: pending.ancestry,
 	}
 	if operation.Original = pending.original; pending.purpose == PurposeResult && pending.original == nil {
 		operation.Exit = &ledgerpb.StoredExit{ExitCode: j.exit.ExitCode, Failure: j.exit.Failure, ExitedAt: j.exit.ExitedAt, AttemptNumber: j.origin.FailedAttempts + 1}
@@ -358,7 +362,7 @@ func (j *job) describeCommit() *ledgerpb.Checkpoint {
 	pending := j.commit
 	return &ledgerpb.Checkpoint{
 		Content: pending.content, WorkDone: pending.workDone, OutputCount: pending.outputCount, OutputsAheadCount: pending.outputsAheadCount,
-		NewOutputs: slices.Clip(j.outputs[max(0, len(j.outputs)-ledger.MaxListedOutputs):]),
+		NewOutputs: slices.Clip(j.outputs[max(0, len(j.outputs)-ledger.MaxListedOutputs):]), Ancestry: pending.ancestry,
 	}
 }
 

@@ -187,7 +187,7 @@ func (j *job) restoreExit(exit *ledgerpb.ExitReport) {
 		outputs: result.GetNewOutputs(), outputCount: result.GetOutputCount(),
 		commit: &commit{
 			purpose: PurposeResult, isCaptured: true, content: result.GetContent(),
-			workDone: result.GetWorkDone(), outputCount: result.GetOutputCount(), outputsAheadCount: result.GetOutputsAheadCount(),
+			workDone: result.GetWorkDone(), outputCount: result.GetOutputCount(), outputsAheadCount: result.GetOutputsAheadCount(), ancestry: result.GetAncestry(),
 		},
 	}
 }

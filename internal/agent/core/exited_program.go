@@ -19,6 +19,8 @@ type ExitedProgram struct {
 	Outputs                []*umbrav1.Output `json:"outputs"`
 	OutputCount            uint64            `json:"output_count"`
 	UnannouncedOutputCount int               `json:"unannounced_output_count"`
+	// Ancestry is nil in the record of an earlier release.
+	Ancestry *ledgerpb.Ancestry `json:"ancestry,omitempty"`
 }
 
 // FindExitedProgram returns the task's instance if its program has exited and its result is not captured, or nil.
@@ -42,7 +44,7 @@ func (j *job) describeExitedProgram() *ExitedProgram {
 	}
 	return &ExitedProgram{
 		Task: &ledgerpb.Task{Id: j.id, Tenant: j.origin.Tenant, RequestId: j.origin.RequestId, Epoch: j.epoch, FailedAttempts: j.origin.FailedAttempts, Spec: spec},
-		Exit: ledger.CopyMessage(j.exit), LastSequence: j.lastSequence,
+		Exit: ledger.CopyMessage(j.exit), LastSequence: j.lastSequence, Ancestry: j.ancestry,
 		Outputs: slices.Clip(j.outputs), OutputCount: j.outputCount, UnannouncedOutputCount: j.unannouncedOutputCount,
 	}
 }
@@ -53,6 +55,6 @@ func (j *job) restoreExitedProgram(program *ExitedProgram) {
 	j.instance = instance{
 		phase: phaseExited, epoch: program.Task.Epoch, origin: program.Task, exit: program.Exit, hasEnded: true, lastSequence: program.LastSequence,
 		outputs: program.Outputs, outputCount: program.OutputCount, unannouncedOutputCount: program.UnannouncedOutputCount,
-		commit: &commit{purpose: PurposeResult},
+		ancestry: program.Ancestry, commit: &commit{purpose: PurposeResult},
 	}
 }

@@ -2,7 +2,6 @@ package core
 
 import (
 	"cmp"
-	"slices"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
@@ -84,6 +83,8 @@ type instance struct {
 
 	// lastSequence numbers the versions. It continues from the restored checkpoint.
 	lastSequence uint64
+	// ancestry is that of the execution, from its start on. It is nil for a job without data.
+	ancestry *ledgerpb.Ancestry
 	// outputs lists the outputs that are staged and not committed. outputCount
 	// includes them and the committed ones. The last unannouncedOutputCount of
 	// them are in no job event yet.
@@ -282,16 +283,11 @@ func (c *Cell) advanceAbsentJob(j *job) {
 	case c.isOwner(j) && !c.isStartDue(j):
 		c.stageInputs(j)
 	case c.isOwner(j):
-		restored := ledger.GetResumePoint(j.task)
 		j.instance = instance{
-			phase: phaseStarting, epoch: j.task.Epoch, origin: j.task,
-			workDone: restored.GetWorkDone(), workTime: c.now, capturedWork: restored.GetWorkDone(),
-			lastSequence: c.chooseBaseSequence(j, restored.GetContent()), outputCount: restored.GetOutputCount(),
+			phase: phaseStarting, epoch: j.task.Epoch, origin: j.task, workTime: c.now, lastSequence: c.chooseBaseSequence(j, ledger.GetResumePoint(j.task).GetContent()),
 			progressAt: c.now + firstProgressDelay, restoreReportAt: c.now + restoreReportInterval,
 		}
-		if restored != j.task.Checkpoint {
-			j.outputs = slices.Clip(restored.NewOutputs)
-		}
+		j.continueResumePoint(j.task)
 	default:
 		if newest := c.findObject(j.id).findNewestVersion(); ledger.CompareVersions(newest, j.prepared) > 0 {
 			j.prepared, j.directoryOwner = newest, j.task
@@ -415,6 +411,8 @@ func (c *Cell) completeJobOperation(j *job, result Result) {
 func (c *Cell) completeStart(j *job, operation *Operation, result Result) {
 	switch result.Status {
 	case StatusOK:
+		j.continueResumePoint(operation.Task)
+		j.ancestry = c.newAncestry(operation)
 		c.runInstance(j, result.Content)
 		if j.exit != nil { // The job ended before its start was reported.
 			c.applyDriverExit(j, j.exit)

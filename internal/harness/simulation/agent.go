@@ -55,7 +55,7 @@ func startAgent(c *cell) *agent {
 		cell: c, fleet: w, bootID: w.drawBootID(), startedAt: w.Now(), wakeAt: core.Never,
 		jobs: map[uint64]*job{}, cancelled: map[*core.Operation]bool{},
 	}
-	config := core.Config{Name: c.name, StoredObjects: slices.Sorted(maps.Keys(c.disk.objects)), ScrubInterval: scrubInterval.Milliseconds()}
+	config := core.Config{Name: c.name, BootID: a.bootID, StoredObjects: slices.Sorted(maps.Keys(c.disk.objects)), ScrubInterval: scrubInterval.Milliseconds()}
 	config.Schedule = proto.CloneOf(c.disk.schedule)
 	for _, id := range slices.Sorted(maps.Keys(c.disk.exits)) {
 		config.Exits = append(config.Exits, proto.CloneOf(c.disk.exits[id]))

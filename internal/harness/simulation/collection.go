@@ -3,6 +3,8 @@ package simulation
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -19,7 +21,9 @@ func (a *agent) copyResult(operation *core.Operation) core.Result {
 	}
 	content := ledger.CopyMessage(original.content)
 	content.Epoch, content.Sequence = operation.Content.Epoch, operation.Content.Sequence
-	a.cell.storeVersion(operation.ID, storedVersion{content: content, state: original.state})
+	label := proto.CloneOf(original.label)
+	label.Checkpoint.Content = content
+	a.cell.storeVersion(operation.ID, storedVersion{content: content, state: original.state, label: label})
 	return core.Result{Content: content}
 }
 

@@ -23,7 +23,10 @@ func (m *Manager) adoptListedVersions(now int64, report *umbrav1.RestoreReport) 
 	if err := m.repeatUpdates(now); err != nil {
 		return err
 	}
-	for _, setting := range listSettings(m.state, listedVersionsPrefix) {
+	// A stage follows its producers, whose ids are lower.
+	settings := listSettings(m.state, listedVersionsPrefix)
+	slices.SortFunc(settings, func(a, b *ledgerpb.Setting) int { return cmp.Compare(parseListedTaskID(a), parseListedTaskID(b)) })
+	for _, setting := range settings {
 		if task := m.findListedTask(setting); task != nil {
 			listed := decodeListedVersions(setting)
 			if err := cmp.Or(m.adoptUnsavedLogs(now, task, listed.UnsavedLogs), m.adoptVersions(now, task, m.listHeldVersions(task, listed), report)); err != nil {
@@ -58,8 +61,12 @@ func makeListedVersionsKey(taskID uint64) string {
 
 // findListedTask returns the live task whose versions setting lists, or nil. setting may be nil.
 func (m *Manager) findListedTask(setting *ledgerpb.Setting) *ledgerpb.Task {
+	return m.state.Task(parseListedTaskID(setting))
+}
+
+func parseListedTaskID(setting *ledgerpb.Setting) uint64 {
 	id, _ := strconv.ParseUint(strings.TrimPrefix(setting.GetKey(), listedVersionsPrefix), 10, 64)
-	return m.state.Task(id)
+	return id
 }
 
 // hasUnadoptedOutcome reports whether setting lists the outcome of a live task.
@@ -74,7 +81,7 @@ func (m *Manager) hasUnadoptedOutcome(setting *ledgerpb.Setting) bool {
 }
 
 // listHeldVersions returns the versions, from the task's checkpoint on, that a present disk holds.
-// It omits the results of discarded instances, and what a cancellation has left unacknowledged.
+// It omits the results of discarded instances, what a cancellation has left unacknowledged, and what cannot enter the task's chain.
 func (m *Manager) listHeldVersions(task *ledgerpb.Task, listed *ledgerpb.ListedVersions) (versions []*ledgerpb.ListedVersion) {
 	cancellation, requeue := m.findCancellation(task), m.MergeNotices(task).requeue
 	for index, version := range listed.Versions {
@@ -94,7 +101,7 @@ func (m *Manager) listHeldVersions(task *ledgerpb.Task, listed *ledgerpb.ListedV
 			versions = append(versions, version)
 		}
 	}
-	return versions
+	return m.omitForeignVersions(task, versions)
 }
 
 func (m *Manager) adoptVersions(now int64, old *ledgerpb.Task, versions []*ledgerpb.ListedVersion, report *umbrav1.RestoreReport) error {
@@ -156,6 +163,9 @@ func (m *Manager) listCandidates(task *ledgerpb.Task, versions []*ledgerpb.Liste
 			continue
 		}
 		candidates = append(candidates, version)
+	}
+	if candidates = keepLastBranch(task, candidates); !slices.Contains(candidates, final) {
+		final = nil
 	}
 	return candidates, final
 }
@@ -222,7 +232,6 @@ func haveCommonHolder(a, b *ledgerpb.ListedVersion) bool {
 // output. It returns nil if the task has no data so far, and the version with one copy can be a recovery point.
 // countUnlistedDisks returns the number of copies that an acknowledged version may have lost.
 func (m *Manager) chooseCheckpoint(task *ledgerpb.Task, candidates []*ledgerpb.ListedVersion, countUnlistedDisks func(*ledgerpb.ListedVersion) uint64) *ledgerpb.ListedVersion {
-	countCopies := func(version *ledgerpb.ListedVersion) int { return min(len(version.Holders), ledger.RequiredCopies) }
 	chosen := candidates[len(candidates)-1]
 	for _, earlier := range slices.Backward(candidates) {
 		if countCopies(earlier) > countCopies(chosen) && (isUnacknowledged(chosen, earlier, countUnlistedDisks(chosen)) || m.canBePoint(chosen, earlier.Checkpoint)) {
@@ -285,7 +294,8 @@ func (m *Manager) countMissingDisks(includesReplaced bool) (count uint64) {
 // canBePoint reports whether version can be a recovery point after checkpoint, which may be nil.
 // A point must list the outputs that it adds, and an inventory has only their count.
 func (m *Manager) canBePoint(version *ledgerpb.ListedVersion, checkpoint *ledgerpb.Checkpoint) bool {
-	return version.Exit == nil && len(version.Checkpoint.Content.StateTree) > 0 && version.Checkpoint.OutputCount == checkpoint.GetOutputCount()
+	return version.Exit == nil && len(version.Checkpoint.Content.StateTree) > 0 && version.Checkpoint.OutputCount == checkpoint.GetOutputCount() &&
+		ledger.ContinuesCheckpoint(version.Checkpoint, checkpoint)
 }
 
 // adoptCheckpoint makes version the checkpoint of task, a new record, and the content of object, a mutable record.
@@ -306,7 +316,7 @@ func (m *Manager) adoptCheckpoint(now int64, task *ledgerpb.Task, object *ledger
 	}
 	lifecycle.TruncatePoints(task, 0)
 	for _, point := range points {
-		if ledger.CompareVersions(point.Content, checkpoint.Content) > 0 && ledger.ListsNewOutputs(point, checkpoint) {
+		if ledger.CompareVersions(point.Content, checkpoint.Content) > 0 && ledger.ListsNewOutputs(point, checkpoint) && ledger.ContinuesCheckpoint(point, checkpoint) {
 			task.Recovery.Points = append(task.Recovery.Points, point)
 		}
 	}
@@ -323,7 +333,8 @@ func (m *Manager) adoptPoint(now int64, task *ledgerpb.Task, object *ledgerpb.Ob
 	if m.isPointHeld(object, point) {
 		point.CommittedAt = now
 		recovery := lifecycle.EditRecovery(task)
-		recovery.Points = append(slices.Clip(recovery.Points), point)
+		// The lost history may have discarded points of the backup.
+		recovery.Points = append(slices.DeleteFunc(slices.Clone(recovery.Points), func(earlier *ledgerpb.Checkpoint) bool { return !ledger.ContinuesVersion(point, earlier) }), point)
 		recovery.LastVersion = &ledgerpb.Content{Epoch: point.Content.Epoch, Sequence: point.Content.Sequence}
 	}
 }

@@ -76,7 +76,7 @@ func describeVersion(now int64, task *ledgerpb.Task, reported *ledgerpb.Checkpoi
 	}
 	return &ledgerpb.Checkpoint{
 		Content: content, WorkDone: reported.WorkDone, CommittedAt: now, OutputCount: reported.OutputCount, NewOutputs: reported.NewOutputs,
-		OutputsAheadCount: reported.OutputsAheadCount,
+		OutputsAheadCount: reported.OutputsAheadCount, Ancestry: reported.Ancestry,
 	}, nil
 }
 

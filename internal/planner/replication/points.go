@@ -40,6 +40,9 @@ func (m *Manager) addPoint(transaction *ledgerpb.Transaction, task *ledgerpb.Tas
 	if refusal != nil {
 		return refusal
 	}
+	if !m.state.MayFollow(task, ledger.GetResumePoint(task), point) {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_CONFLICT, "the recovery point with sequence=%d does not continue the task's last version", point.Content.Sequence)
+	}
 	point.IsHandoff = report.MoveAttempt != 0
 	object := m.editObject(transaction.Time, task)
 	for _, name := range requiredCells {

@@ -1,0 +1,65 @@
+package replication
+
+import (
+	"slices"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// The versions that the cells list may lie on several branches, of which a restored task adopts one. The ledger starts an instance
+// only from the end of its chain, so the branch of the newest version is the one that the lost history has followed. A version that
+// was captured under a claim proves nothing of the kind, since the ledger may never have adopted that claim.
+
+// omitForeignVersions removes from versions, which are in order, those that the lost history cannot have accepted for task.
+func (m *Manager) omitForeignVersions(task *ledgerpb.Task, versions []*ledgerpb.ListedVersion) []*ledgerpb.ListedVersion {
+	requiredCopies, _ := m.state.CountRequiredCopies()
+	versions = slices.DeleteFunc(versions, func(version *ledgerpb.ListedVersion) bool {
+		checkpoint := version.Checkpoint
+		// A blocked stage copies nothing. So the producers of a copied version had succeeded, even if the restore has lost their results.
+		if checkpoint.Ancestry != nil && len(version.Holders) >= min(2, requiredCopies) && !m.state.ContradictsProducers(checkpoint) && !m.hasCancelledProducer(checkpoint) {
+			checkpoint.Ancestry.ProducerResults = nil
+		}
+		return ledger.CompareVersions(checkpoint.Content, task.Checkpoint.GetContent()) != 0 && !m.state.MayFollow(task, task.Checkpoint, checkpoint)
+	})
+	return slices.DeleteFunc(slices.Clone(versions), func(version *ledgerpb.ListedVersion) bool { return isRefutedClaim(version, versions) })
+}
+
+// hasCancelledProducer reports whether the restore has yet to cancel a producer from whose result version descends.
+func (m *Manager) hasCancelledProducer(version *ledgerpb.Checkpoint) bool {
+	return slices.ContainsFunc(version.Ancestry.ProducerResults, func(read *ledgerpb.ProducerResult) bool {
+		producer := m.state.Task(read.TaskId)
+		return producer != nil && m.findCancellation(producer) != nil
+	})
+}
+
+// isRefutedClaim reports whether nothing in versions shows the adoption of the claim under which claimed was captured, and an
+// earlier version on another branch may have been acknowledged. A holder of both has not learned of an acknowledgement of claimed.
+func isRefutedClaim(claimed *ledgerpb.ListedVersion, versions []*ledgerpb.ListedVersion) bool {
+	ancestry := claimed.Checkpoint.Ancestry
+	if !ancestry.GetIsClaimed() || slices.ContainsFunc(versions, func(other *ledgerpb.ListedVersion) bool {
+		return other.Checkpoint.Ancestry != nil && !other.Checkpoint.Ancestry.IsClaimed && ledger.ContinuesVersion(other.Checkpoint, claimed.Checkpoint)
+	}) {
+		return false
+	}
+	return slices.ContainsFunc(versions[:slices.Index(versions, claimed)], func(earlier *ledgerpb.ListedVersion) bool {
+		hasMoreCopies := countCopies(earlier) > countCopies(claimed) || countCopies(earlier) == countCopies(claimed) && countCopies(earlier) > 1 && haveCommonHolder(earlier, claimed)
+		return hasMoreCopies && !isFailure(earlier.Exit) && !ledger.ContinuesCheckpoint(claimed.Checkpoint, earlier.Checkpoint)
+	})
+}
+
+// keepLastBranch removes from candidates, which are in order, those that the last one does not continue. It keeps the task's checkpoint.
+func keepLastBranch(task *ledgerpb.Task, candidates []*ledgerpb.ListedVersion) []*ledgerpb.ListedVersion {
+	if len(candidates) == 0 {
+		return nil
+	}
+	last := candidates[len(candidates)-1].Checkpoint
+	return slices.DeleteFunc(candidates, func(version *ledgerpb.ListedVersion) bool {
+		return ledger.CompareVersions(version.Checkpoint.Content, task.Checkpoint.GetContent()) != 0 && !ledger.ContinuesVersion(last, version.Checkpoint)
+	})
+}
+
+// countCopies counts the holders of version, up to the number that an acknowledgement requires.
+func countCopies(version *ledgerpb.ListedVersion) int {
+	return min(len(version.Holders), ledger.RequiredCopies)
+}
