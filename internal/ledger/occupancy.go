@@ -262,7 +262,7 @@ func (s *State) checkOccupancy(change *Change) error {
 		return nil
 	}
 	for _, replacement := range change.Tasks {
-		if err := findFirstError(s.checkAdmission(change, replacement.Old, replacement.New), s.checkRequirements(replacement.Old, replacement.New), s.checkDevices(replacement.New)); err != nil {
+		if err := findFirstError(s.checkAdmission(change, replacement.Old, replacement.New), s.checkSpec(change.Transaction.Time, replacement.Old, replacement.New), s.checkDevices(replacement.New)); err != nil {
 			return fmt.Errorf("task %d: %w", replacement.New.Id, err)
 		}
 	}

@@ -79,23 +79,6 @@ func ToLabelMap(labels []*ledgerpb.Label) map[string]string {
 	return values
 }
 
-// checkRequirements refuses a new instance or move of task on a cell that does not meet its requirements. Either task may be nil.
-func (s *State) checkRequirements(old, task *ledgerpb.Task) error {
-	if !IsStarted(task) || !HasRequirements(task.Spec) || IsCollecting(task) {
-		return nil
-	}
-	name := task.Cell
-	if IsStarted(old) {
-		if name = task.Move.GetTarget(); name == "" || name == old.Move.GetTarget() {
-			return nil
-		}
-	}
-	if !MeetsRequirements(s.cells.Get(name).Record.Agent, task.Spec) {
-		return fmt.Errorf("cell %q does not meet the task's requirements: %w", name, ErrMalformed)
-	}
-	return nil
-}
-
 // maxRequirementsBytes bounds what a decision repeats of a spec.
 const maxRequirementsBytes = 256
 

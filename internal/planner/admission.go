@@ -85,6 +85,7 @@ func (p *Planner) submitTask(now int64, command *ledgerpb.SubmitCommand) *ledger
 	}
 	transaction := p.committer.NewTransaction(now, append(displaced, task)...)
 	profiles.RecordSubmission(p.state, transaction, task)
+	p.dependencies.MarkFailedProducers(transaction, task, p.finishedTasks)
 	return p.committer.CommitResult(transaction, result)
 }
 

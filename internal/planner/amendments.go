@@ -212,6 +212,7 @@ func (p *Planner) requeueTask(now int64, command *ledgerpb.AmendCommand) *ledger
 	transaction := p.committer.NewTransaction(now, append(displaced, task)...)
 	transaction.RequeuedTask = predecessor
 	p.dependencies.RemoveMarker(transaction, task.Id)
+	p.dependencies.MarkFailedProducers(transaction, task, p.finishedTasks)
 	if predecessor.Decision != finished.Decision {
 		transaction.RequeuedDecision = finished.Decision
 	}

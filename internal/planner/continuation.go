@@ -19,7 +19,8 @@ func (p *Planner) retryStartedTask(now int64, old *ledgerpb.Task) {
 		p.reserveGracePeriod(now, old.Id)
 		return
 	}
-	if p.continueWithShorterExtension(now, old) || p.followEviction(now, old) || lifecycle.GetReservationEnd(old) > now || !ledger.IsAccepting(old.Decision.Outcome) && !preemption.IsFrozenForSave(old) {
+	if p.continueWithShorterExtension(now, old) || p.evictUninterruptibleJob(now, old) || p.followEviction(now, old) || lifecycle.GetReservationEnd(old) > now ||
+		!ledger.IsAccepting(old.Decision.Outcome) && !old.Spec.ForbidSuspension {
 		return
 	}
 	task := lifecycle.CopyTask(old)
@@ -29,11 +30,27 @@ func (p *Planner) retryStartedTask(now int64, old *ledgerpb.Task) {
 		claim = preemption.GetClaim(task)
 	}
 	lifecycle.ReplaceProfile(now, task, nil)
-	mustFence := task.Spec.ForbidSuspension && task.Eviction != nil
+	mustFence := task.Spec.ForbidSuspension
 	if isStopping := mustFence && preemption.RequestStop(now, task, claim, true) || preemption.RequestSuspension(now, task, expiry); !isStopping {
 		p.decideStoppedTask(now, task, claim.Report, mustFence)
 	}
 	_ = p.committer.CommitTasks(now, task)
+}
+
+// evictUninterruptibleJob gives old, a started task that no profile can cover, an eviction if it forbids suspension and has
+// none. Its job then saves before its profile ends, or at once if that has ended. It reports whether it has replaced the record.
+func (p *Planner) evictUninterruptibleJob(now int64, old *ledgerpb.Task) bool {
+	if !old.Spec.ForbidSuspension || old.Eviction != nil || ledger.HasJobExited(old) || lifecycle.ComputeUncoveredWork(old) == 0 {
+		return false
+	}
+	task := lifecycle.CopyTask(old)
+	expiry := preemption.Claim{Cause: preemption.CauseExpiry, Report: p.findBlockingCause(now, task, p.fleet.cells.Get(task.Cell), false)}
+	if lifecycle.GetReservationEnd(task) > now {
+		preemption.RecordClaim(now, task, expiry)
+	} else {
+		preemption.WithdrawPower(now, task, expiry)
+	}
+	return p.committer.CommitTasks(now, task) == nil
 }
 
 // retryOnOwnCell is the part of retryStartedTask that needs no other cell. It reports whether it has replaced the record.
@@ -73,7 +90,8 @@ func (p *Planner) rejectIfDeadlineUnreachable(now int64, task *ledgerpb.Task) bo
 // deferIfAboveQuota gives task, a new record of a deferred instance, the quota as
 // its cause if it alone exceeds that. It reports whether the decision has changed.
 func (p *Planner) deferIfAboveQuota(now int64, task *ledgerpb.Task) bool {
-	if ledger.IsAccepting(task.Decision.Outcome) || task.Move != nil || now >= lifecycle.ComputeExpiry(task) {
+	// A job whose work counts as done waits for no quota, and keeps no eviction.
+	if ledger.IsAccepting(task.Decision.Outcome) || task.Move != nil || now >= lifecycle.ComputeExpiry(task) || lifecycle.ComputeUncoveredWork(task) == 0 {
 		return false
 	}
 	cause, isExceeded := p.checkQuotaSize(task)

@@ -73,7 +73,7 @@ func computeContinuationWork(now int64, task *ledgerpb.Task) int64 {
 }
 
 // newContinuationDemand returns the demand of a started task on its own cell.
-// Near the deadline, its padding gives way. No profile fits the demand of a job that is frozen for a save.
+// Near the deadline, its padding gives way. No profile fits the demand of a job that forbids suspension and has lost its power.
 func (p *Planner) newContinuationDemand(now int64, task *ledgerpb.Task) timeline.Demand {
 	spec := task.Spec
 	work := computeContinuationWork(now, task)
@@ -90,7 +90,7 @@ func (p *Planner) newContinuationDemand(now int64, task *ledgerpb.Task) timeline
 	}
 	if spec.ForbidSuspension {
 		demand.LatestStart = demand.Start
-		if preemption.IsFrozenForSave(p.state.Task(task.Id)) {
+		if old := p.state.Task(task.Id); preemption.IsFrozenForSave(old) || ledger.IsInterrupted(now, old, task) {
 			demand.LatestStart = 0
 		}
 	}

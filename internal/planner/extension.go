@@ -102,11 +102,6 @@ func (p *Planner) suspendForQuota(now int64, task *ledgerpb.Task) *ledgerpb.Resu
 		task.ExtraWork = max(extraWork, min(extraWork+spec.Power*spec.StopGracePeriod, spec.Power*(spec.MaxDuration-spec.Duration)))
 		if _, isContinued := p.continueTask(now, task, preemption.LevelNone); !isContinued {
 			task.ExtraWork = extraWork
-			if ledger.SavesOnStopSignal(task) {
-				// It has already lost its power, and a fence would discard its work, so it waits on its cell.
-				lifecycle.ReplaceProfile(now, task, nil)
-				preemption.DeferOrStop(now, task, preemption.Claim{Cause: preemption.CauseQuota, Report: newEnergyCause(task)})
-			}
 		}
 	}
 	result := p.committer.CommitResult(p.committer.NewTransaction(now, task), commit.EmptyResult)

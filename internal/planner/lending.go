@@ -109,7 +109,7 @@ func (p *Planner) nominateLease(now int64, task *ledgerpb.Task, owner *tenant, p
 		return nominee.cell != nil
 	}
 	for _, name := range preferredCells {
-		if cell := p.fleet.cells.Get(name); cell != nil && isOnAllowedPlatform(cell.Record, task.Spec) && tryCell(cell) {
+		if cell := p.fleet.cells.Get(name); cell != nil && ledger.IsOnAllowedPlatform(cell.Record, task.Spec) && tryCell(cell) {
 			return nominee
 		}
 	}

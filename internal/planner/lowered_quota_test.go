@@ -26,3 +26,17 @@ func TestSuspendedJobAboveALoweredQuotaBlocksNoOther(t *testing.T) {
 		s.expectFirstInstanceRunning("large")
 	}
 }
+
+func TestFinishedJobAboveALoweredQuotaOnASilentCellIsDecidedOnce(t *testing.T) {
+	s := newTestShard(t, 2, 1)
+	end := s.submit("job", 1500, 6*second, hour, onPlatform("p1")).Reservation[0].End
+	s.setQuota(&pb.Quota{Tenant: "default", RunningPower: 1000 * watt})
+	s.advance(5 * second)
+	s.silentCells = map[string]bool{"p1-c0": true}
+	s.advance(end + 100 - s.now)
+
+	s.submit("critical", 500, minute, hour, onPlatform("p0"), asCritical)
+	s.advance(15 * second)
+
+	expectEqual(t, "version", s.expectDecision("job", deferred, "QUOTA_EXCEEDED").Version, 2)
+}

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
@@ -39,6 +40,51 @@ func (s *testShard) expectWholePipelines(pipelines [][]string, minSucceededCount
 	if succeededCount < minSucceededCount {
 		s.Errorf("%d pipelines have succeeded, expected at least %d", succeededCount, minSucceededCount)
 	}
+}
+
+// newShardWithProvisionalPipeline returns a pipeline whose first stages, fetch and calibrate, have waited and now run.
+func newShardWithProvisionalPipeline(t *testing.T) *testShard {
+	s := newTestShard(t, 2, 2)
+	s.submitMany("busy", 4, 1600, 5*second, hour)
+	s.submit("fetch", 300, 30*second, 2*hour, asBatch, dependingOn())
+	s.submit("calibrate", 300, 10*second, 2*hour, asBatch, dependingOn())
+	s.submit("process", 1000, 10*minute, 2*hour, asBatch, dependingOn("calibrate"))
+	s.submit("report", 100, 10*second, 2*hour, asBatch, dependingOn("fetch", "calibrate"))
+	s.advance(8 * second)
+	expectEqual(t, "pipeline_state", s.tasks["process"].PipelineState, pb.PipelineState_PIPELINE_STATE_PROVISIONAL)
+	return s
+}
+
+func TestPipelineContinuesAfterAFirstStageIsRequeuedWithoutItsConsumer(t *testing.T) {
+	s := newShardWithProvisionalPipeline(t)
+	s.failTask("fetch")
+	s.advance(2 * second)
+	s.expectDecision("report", rejected, "DEPENDENCY_FAILED")
+
+	expectEqual(t, "refusal of the requeue", s.tryWithFinished(newRequeueCommand("fetch", &pb.Amendment{})).Refusal, pb.Refusal_REFUSAL_NONE)
+	s.advance(10 * second)
+
+	s.expectStatus("process", pb.Status_STATUS_STARTED)
+}
+
+func TestPipelineContinuesAfterAnotherTaskTakesTheIDOfARevertedStage(t *testing.T) {
+	s := newTestShard(t, 2, 2)
+	s.submitMany("busy", 4, 1600, 5*second, hour)
+	s.submit("calibrate", 300, 10*second, 2*hour, asBatch, dependingOn())
+	s.submit("process", 1000, 10*minute, 2*hour, asBatch, dependingOn("calibrate"))
+	s.advance(8 * second)
+	committedCount := len(s.changes)
+	revertedID := s.submit("report", 100, 10*second, 2*hour, asBatch, dependingOn("calibrate")).Id
+	s.advance(2 * second)
+	for _, change := range slices.Backward(s.changes[committedCount:]) {
+		s.planner.Observe(s.state.Revert(change))
+	}
+	s.planner.BecomeLeader(s.now)
+
+	expectEqual(t, "id of the unrelated task", s.submit("other/unrelated", 10, hour, 2*hour).Id, revertedID)
+	s.advance(20 * second)
+
+	s.expectStatus("process", pb.Status_STATUS_STARTED)
 }
 
 // submitOverload submits 40 chains that share a deadline. Two cells can finish 20 of them.

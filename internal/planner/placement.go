@@ -43,7 +43,7 @@ func (s *search) searchCells(preferredCells []string) {
 	fleet.rankCells(s.now)
 	for _, name := range preferredCells {
 		cell := fleet.cells.Get(name)
-		if cell != nil && isOnAllowedPlatform(cell.Record, spec) && s.probeCell(cell) {
+		if cell != nil && ledger.IsOnAllowedPlatform(cell.Record, spec) && s.probeCell(cell) {
 			return
 		}
 	}

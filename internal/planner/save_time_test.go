@@ -549,7 +549,7 @@ func TestCriticalWindowThatHasAwaitedItsPredecessorRevokesALaterOne(t *testing.T
 	s.expectFirstInstanceRunning("other/critical")
 }
 
-func TestJobWithoutPowerForItsStopSignalAwaitsEnergyQuotaOnItsCell(t *testing.T) {
+func TestJobThatForbidsSuspensionDoesNotAwaitEnergyQuotaOnItsCell(t *testing.T) {
 	s := newTestShard(t, 3, 1)
 	s.hasManualExits = true
 	s.submit("other/window", 1500, minute, 71*second, asCritical, withoutSuspension, onPlatform("p0"), startingAt(s.now+10300))
@@ -560,8 +560,8 @@ func TestJobWithoutPowerForItsStopSignalAwaitsEnergyQuotaOnItsCell(t *testing.T)
 
 	s.execute(s.newProgressCommand(job, ledger.ComputeTotalWork(job)))
 
-	expectEqual(t, "phase", s.tasks["job"].Phase, ledger.PhaseActive)
-	expectEqual(t, "epoch", s.tasks["job"].Epoch, 1)
+	expectEqual(t, "phase", s.tasks["job"].Phase, ledger.PhaseWaiting)
+	expectEqual(t, "epoch", s.tasks["job"].Epoch, 2)
 }
 
 func TestExtendedJobThatForbidsSuspensionIsThrottledForTheSaveTimeOfALease(t *testing.T) {

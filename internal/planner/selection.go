@@ -37,10 +37,6 @@ func extractConstraints(spec *ledgerpb.Spec) (*ledgerpb.Spec, string) {
 	return constraints, string(key)
 }
 
-func isOnAllowedPlatform(cell *ledgerpb.Cell, spec *ledgerpb.Spec) bool {
-	return len(spec.Platforms) == 0 || slices.Contains(spec.Platforms, cell.Platform)
-}
-
 // findSelection returns the cells that spec may use, or nil if those are all cells of its platforms.
 func (f *fleet) findSelection(spec *ledgerpb.Spec) *selection {
 	if !ledger.HasRequirements(spec) {
@@ -154,7 +150,7 @@ func (f *fleet) listQueuePools(spec *ledgerpb.Spec, pools []*pool) []*pool {
 
 // hasWaitersFor reports whether the pool has waiters whose requirements the cell meets, and whose devices are vacant there.
 func (p *constrainedPool) hasWaitersFor(cell *cellEntry) bool {
-	return p.queues.hasWaiters() && isOnAllowedPlatform(cell.Record, p.constraints) && ledger.MeetsRequirements(cell.Record.Agent, p.constraints) &&
+	return p.queues.hasWaiters() && ledger.IsOnAllowedPlatform(cell.Record, p.constraints) && ledger.MeetsRequirements(cell.Record.Agent, p.constraints) &&
 		ledger.GetInstanceFootprint(p.constraints).FitsIn(cell.GetAdmissibleFootprint())
 }
 

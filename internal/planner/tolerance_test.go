@@ -148,3 +148,23 @@ func TestRestoredConsumerIsRejectedIfAnInputOfItsCheckpointFails(t *testing.T) {
 
 	m.expectDecision("consumer", rejected, "DEPENDENCY_FAILED")
 }
+
+func TestConsumerWaitsForARequeuedDependencyThatHadFailedBeforeItsSubmission(t *testing.T) {
+	for isRequeued, expectedPaths := range map[bool]string{false: "[tile1 tile2]", true: "[tile0 tile1 tile2]"} {
+		s := newTestShard(t, 1, 2)
+		for _, requestID := range listRequestIDs("tile", 3) {
+			s.submit(requestID, 100, 20*second, hour, dependingOn())
+		}
+		s.failTask("tile0")
+		s.tryWithFinished(newSubmitCommand("mosaic", s.newSpec(100, second, hour, readingTiles(1))))
+		s.advance(10 * second)
+		s.restartPlanner()
+
+		if isRequeued {
+			expectEqual(t, "refusal of the requeue", s.tryWithFinished(newRequeueCommand("tile0", &pb.Amendment{})).Refusal, pb.Refusal_REFUSAL_NONE)
+		}
+		s.advance(minute)
+
+		s.expectInputs("mosaic", expectedPaths)
+	}
+}

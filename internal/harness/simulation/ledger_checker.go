@@ -297,6 +297,7 @@ func (l *ledgerChecker) applyTask(task *ledgerpb.Task) {
 	case task.Status != ledgerpb.Status_STATUS_FORWARDED:
 		l.checkDecision(old, task)
 		l.checkRetry(old, task)
+		l.checkSpec(old, task)
 		l.checkCancellation(task)
 		l.checkApproval(old, task)
 		l.checkPipeline(old, task)

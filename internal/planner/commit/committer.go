@@ -61,7 +61,7 @@ func (c *Committer) Commit(transaction *ledgerpb.Transaction) error {
 	c.cost += RecordCost * int64(1+len(transaction.Tasks)+len(transaction.Cells))
 	c.complete(transaction)
 	c.state.RecordRetention(transaction)
-	change, err := c.state.Apply(transaction)
+	change, err := c.applyUnlessRepeated(transaction)
 	if err != nil {
 		c.errs = append(c.errs, err)
 		return err

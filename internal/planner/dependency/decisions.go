@@ -18,8 +18,8 @@ var WaitingCause = lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_WAITIN
 // finished holds the final records of the dependencies that are not live, by request ID.
 func (g *Graph) ResolveDependencies(now int64, task *ledgerpb.Task, finished map[string]*ledgerpb.Task) *ledgerpb.Result {
 	group, dependencies := task.Spec.Pipeline.Group, map[string]*ledgerpb.Task{}
-	var blockerIDs []uint64
-	var failedIDs []string
+	var blockerIDs, requeueableIDs []uint64
+	var failedIDs, omittedIDs []string
 	// A saved state has not seen the outputs of a dependency that has been requeued since.
 	hasState := len(task.Checkpoint.GetContent().GetStateTree()) > 0
 	for requestID := range ledger.ListDependencies(task.Spec) {
@@ -31,8 +31,10 @@ func (g *Graph) ResolveDependencies(now int64, task *ledgerpb.Task, finished map
 		case dependency == nil || dependency.Status == ledgerpb.Status_STATUS_FORWARDED || dependency.Spec.Pipeline.GetGroup() != group:
 			return ledger.RefuseUnknownDependency(requestID, group)
 		case dependencies[requestID] != nil:
+		case !hasState && ledger.IsRequeueable(dependency):
+			failedIDs, requeueableIDs = append(failedIDs, requestID), append(requeueableIDs, dependency.Id)
 		case hasState && ledger.IsFailedDependency(task.Spec, requestID), ledger.IsFinished(dependency) && dependency.Status != ledgerpb.Status_STATUS_SUCCEEDED:
-			failedIDs = append(failedIDs, requestID)
+			failedIDs, omittedIDs = append(failedIDs, requestID), append(omittedIDs, requestID)
 		case !ledger.IsFinished(dependency):
 			blockerIDs = append(blockerIDs, dependency.Id)
 		}
@@ -59,6 +61,10 @@ func (g *Graph) ResolveDependencies(now int64, task *ledgerpb.Task, finished map
 			}
 			inputs[index] = &ledgerpb.Input{Task: input.Task, TaskId: producer.Id, Path: input.Path}
 		}
+	}
+	if len(blockerIDs) > 0 {
+		// While the task waits, an edge and a marker let it wait again for a failed dependency that is requeued.
+		blockerIDs, failedIDs = append(blockerIDs, requeueableIDs...), omittedIDs
 	}
 	slices.Sort(blockerIDs)
 	g.ReplaceDependencies(task, inputs, blockerIDs, failedIDs)

@@ -218,6 +218,23 @@ func (g *Graph) CompleteTransaction(transaction *ledgerpb.Transaction) {
 	}
 }
 
+// MarkFailedProducers adds to transaction, which has a task that ResolveDependencies has resolved with finished,
+// the missing failure markers of the producers that had already ended.
+func (g *Graph) MarkFailedProducers(transaction *ledgerpb.Transaction, task *ledgerpb.Task, finished map[string]*ledgerpb.Task) {
+	if !ledger.IsBlocked(task) || ledger.IsFinished(task) || task.Spec.Pipeline.Tolerance == nil {
+		return
+	}
+	for _, requestID := range slices.Compact(slices.Sorted(ledger.ListDependencies(task.Spec))) {
+		producer := finished[requestID]
+		if producer == nil || !ledger.IsRequeueable(producer) || g.state.HasTask(producer.Id) || g.HasMarker(producer.Id) {
+			continue
+		}
+		if _, isBlocker := slices.BinarySearch(task.Spec.Pipeline.BlockerIds, producer.Id); isBlocker {
+			AddMarker(transaction, producer)
+		}
+	}
+}
+
 // AddMarker makes transaction write the failure marker of task, which has ended without success.
 func AddMarker(transaction *ledgerpb.Transaction, task *ledgerpb.Task) {
 	marker := &ledgerpb.Setting{Key: makeMarkerKey(task.Id), Value: []byte(task.RequestId), Revision: transaction.Sequence}

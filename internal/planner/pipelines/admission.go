@@ -27,12 +27,12 @@ func (m *Manager) Tick(now int64) {
 // reviewPipeline admits or rejects the pipeline of the task with the given id, and schedules its next review.
 func (m *Manager) reviewPipeline(now int64, id uint64) {
 	pipeline := m.outlinePipeline(id)
-	var memberIDs []uint64
-	for index := 0; index < len(pipeline.tasks) && !pipeline.hasBegun && !pipeline.isTruncated; index++ {
-		memberIDs = append(memberIDs, pipeline.tasks[index].Id)
+	var members []*stage
+	if !pipeline.hasBegun && !pipeline.isTruncated {
+		members = slices.Collect(m.listEntries(pipeline))
 	}
 	for entry := range m.listEntries(pipeline) {
-		entry.initialWork, entry.isOversized, entry.memberIDs = pipeline.initialWork, pipeline.isTruncated, memberIDs
+		entry.initialWork, entry.isOversized, entry.members = pipeline.initialWork, pipeline.isTruncated, members
 		m.setReview(entry, 0)
 		m.endWait(now, entry, pipeline.hasBegun)
 	}

@@ -86,8 +86,9 @@ type stage struct {
 	isOversized bool
 	// initialWork is that of the last outline of its pipeline.
 	initialWork int64
-	// memberIDs lists the stages of its pipeline while that has not begun. The edges among the consumers of a first stage end with that stage.
-	memberIDs []uint64
+	// members lists the stages of its pipeline while that has not begun. The edges among the consumers of a first stage end with that stage.
+	// A member has ended unless Manager.stages still has that very entry: a requeue or a reverted transaction lets another record take its id.
+	members []*stage
 	// position is valid while isAdmitted.
 	position    fluid.Position
 	isAdmitted  bool
@@ -123,7 +124,7 @@ func (m *Manager) Observe(change *ledger.Change) {
 			if records := change.Transaction.GetTasks(); index < len(records) && records[index].Status == ledgerpb.Status_STATUS_REJECTED {
 				hasRejection = true
 			}
-		case task.Old == nil || ledger.IsAbandoned(task.Old) != ledger.IsAbandoned(task.New):
+		case task.Old == nil || !ledger.IsBlocked(task.Old) && ledger.IsBlocked(task.New) || ledger.IsAbandoned(task.Old) != ledger.IsAbandoned(task.New):
 			m.addProducers(record)
 			m.observeConsumer(record)
 		}

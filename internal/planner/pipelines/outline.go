@@ -75,7 +75,13 @@ func (m *Manager) outlinePipeline(id uint64) *outline {
 		return !pipeline.isTruncated
 	}
 	if isProvisional(pipeline.tasks[0]) {
-		slices.Values(m.stages[id].memberIDs)(visit)
+		for _, member := range m.stages[id].members {
+			if m.stages[member.id] != member {
+				pipeline.hasBegun = true
+			} else if !visit(member.id) {
+				break
+			}
+		}
 	}
 	for index := 0; index < len(pipeline.tasks) && !pipeline.isTruncated; index++ {
 		task := pipeline.tasks[index]
@@ -89,8 +95,8 @@ func (m *Manager) outlinePipeline(id uint64) *outline {
 		return pipeline
 	}
 	pipeline.measure(m.graph, m.fleet)
-	for _, task := range pipeline.tasks {
-		pipeline.initialWork = max(pipeline.initialWork, pipeline.work, m.stages[task.Id].initialWork)
+	for entry := range m.listEntries(pipeline) {
+		pipeline.initialWork = max(pipeline.initialWork, pipeline.work, entry.initialWork)
 	}
 	if slices.ContainsFunc(pipeline.tasks, isProvisional) {
 		pipeline.hasBegun = pipeline.isSignificant(pipeline.initialWork - pipeline.work)

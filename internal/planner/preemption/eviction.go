@@ -104,8 +104,7 @@ func isFencedWithoutPower(now int64, task *ledgerpb.Task) bool {
 
 // IsFrozenForSave reports whether the job of task, which may be nil, has lost its profile although it may not be suspended. It never resumes in that instance.
 func IsFrozenForSave(task *ledgerpb.Task) bool {
-	return ledger.IsStarted(task) && task.Spec.ForbidSuspension && len(ledger.GetProfile(task)) == 0 &&
-		task.Eviction != nil && task.Eviction.Cause != CauseExpiry && ledger.CanSaveAtAnyTime(task)
+	return ledger.IsStarted(task) && task.Spec.ForbidSuspension && len(ledger.GetProfile(task)) == 0 && task.Eviction != nil && ledger.CanSaveAtAnyTime(task)
 }
 
 // Evict takes the profile and the footprint from task, a new record, and decides it. An instance is fenced, through a stop if possible.

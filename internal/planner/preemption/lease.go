@@ -26,7 +26,7 @@ func RequestLease(now int64, task *ledgerpb.Task) {
 		start = max(now, segments[0].Start) // The instance may have yet to begin.
 	}
 	var profile []timeline.Grant
-	if start < lease.ExpiresAt && !IsFrozenForSave(task) {
+	if start < lease.ExpiresAt && !IsFrozenForSave(task) && !ledger.IsInterrupted(now, task, task) {
 		profile = []timeline.Grant{{Start: start, End: lease.ExpiresAt, Load: lifecycle.GetLoad(task.Spec)}}
 	}
 	lifecycle.ReplaceProfile(now, task, profile)
