@@ -1,0 +1,14 @@
+# A job that forbids suspension was suspended and continued
+
+**Found by.** An independent test of plans.
+
+**How it showed.** A recorder outlasted its `duration`, and another task had reserved the power. It was frozen for 15 s, continued in the same instance, and succeeded with a gap in its data.
+
+**Cause.** The planner fenced such a job only if it had an eviction, and a job whose extension does not fit had none. A late request for an extension, as after a gap, resumed it too.
+
+**Fix.** `Apply` refuses a profile for an instance that has run and has lost its power, and a profile with a pause (`checkContinuity`). An extension may follow the old profile by 2 s, since the job asks only when it has done its work, and a relay's round trip is 1.5 s. A job that no profile covers gets an eviction at once, so it saves in its stop reserve. If the eviction discards its work, it is planned for twice its run time, as after a lost overrun.
+
+**Cost, and what failed.** Such a job now restarts where it used to wait, and loses what it cannot save. One test required it to wait on its cell for energy quota, which is this bug; it now requires the eviction.
+`TestJobsThatLoseTheirOverrunsFinishInSequence` had passed through the bug too. Without the doubling, each job needed 7 instances instead of the allowed 4; doubling the bare run time gave 5, and doubling it with the overrun's grace of 1 s gives 4.
+
+**Test.** `TestJobThatForbidsSuspensionRestartsIfItsExtensionDoesNotFit`, `TestJobThatForbidsSuspensionRestartsAfterALateRequestForAnExtension`, `TestJobThatForbidsSuspensionSavesBeforeItLosesItsPower` and the simulation's `checkSpec`.
