@@ -157,6 +157,13 @@ func (c *cell) advanceCore(now int64) {
 	}
 	c.core.SetRecentBytes(max(c.transport.CountAwaitedBytes()+c.meter.addBytes(now, 0), c.flowControl.countHeatingBytes(reading)))
 	c.core.Advance(now)
+	if requiredBytes := c.core.TakeSpaceRequirement(); requiredBytes > 0 {
+		if freeBytes, _ := measureFreeSpace(c.directory); freeBytes < requiredBytes {
+			c.agent.Logger.Warn("deleting the data that the restored ledger lacks", "cell", c.name, "free_bytes", freeBytes, "required_bytes", requiredBytes)
+			c.core.ReleaseUnknownObjects()
+			c.core.Advance(now)
+		}
+	}
 	c.setReceiveLimit(computeReceiveLimit(reading, c.core.GetFreeHeat()))
 	c.updateAllowance(now, reading)
 	if wakeAt := c.core.NextWakeTime(); wakeAt != core.Never {

@@ -262,9 +262,14 @@ func (c *Core) captureSchedules() {
 			}
 		})
 	}
+	var lostIDs []*agentpb.LostIDs
+	for lost := range c.state.ListLostIDs() {
+		lostIDs = append(lostIDs, &agentpb.LostIDs{First: lost.First, Last: lost.Last, KeptUntil: lost.KeptUntil})
+	}
 	runInParallel(c.runInBackground, captures, func(captured *capture) {
 		cell := captured.cell
 		captured.update = schedule.MakeFullUpdate(c.state.Cell(cell.name), c.state.Sequence(), cell.session.getHeldDigests(cell.name)...)
+		captured.update.LostIds = lostIDs
 	})
 	c.pipeline.registered = nil
 }

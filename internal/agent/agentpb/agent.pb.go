@@ -528,9 +528,11 @@ type ScheduleUpdate struct {
 	// of HeldRecords.digests[i] belongs to the schedule, unless the update replaces or removes it.
 	Unchanged []byte `protobuf:"bytes,280,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
 	// These replace record, tasks and objects, unless the agent is on the servers' network.
-	RecordDelta   *RecordDelta   `protobuf:"bytes,281,opt,name=record_delta,json=recordDelta,proto3" json:"record_delta,omitempty"`
-	TaskDeltas    []*RecordDelta `protobuf:"bytes,282,rep,name=task_deltas,json=taskDeltas,proto3" json:"task_deltas,omitempty"`
-	ObjectDeltas  []*RecordDelta `protobuf:"bytes,283,rep,name=object_deltas,json=objectDeltas,proto3" json:"object_deltas,omitempty"`
+	RecordDelta  *RecordDelta   `protobuf:"bytes,281,opt,name=record_delta,json=recordDelta,proto3" json:"record_delta,omitempty"`
+	TaskDeltas   []*RecordDelta `protobuf:"bytes,282,rep,name=task_deltas,json=taskDeltas,proto3" json:"task_deltas,omitempty"`
+	ObjectDeltas []*RecordDelta `protobuf:"bytes,283,rep,name=object_deltas,json=objectDeltas,proto3" json:"object_deltas,omitempty"`
+	// Set in a full update.
+	LostIds       []*LostIDs `protobuf:"bytes,600,rep,name=lost_ids,json=lostIds,proto3" json:"lost_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -670,6 +672,75 @@ func (x *ScheduleUpdate) GetObjectDeltas() []*RecordDelta {
 	return nil
 }
 
+func (x *ScheduleUpdate) GetLostIds() []*LostIDs {
+	if x != nil {
+		return x.LostIds
+	}
+	return nil
+}
+
+// LostIDs is a range of ids that a restore has skipped. The cell keeps such an object although its schedule omits it.
+type LostIDs struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	First uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last  uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	// A ledger time.
+	KeptUntil     int64 `protobuf:"varint,3,opt,name=kept_until,json=keptUntil,proto3" json:"kept_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostIDs) Reset() {
+	*x = LostIDs{}
+	mi := &file_agent_agentpb_agent_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostIDs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostIDs) ProtoMessage() {}
+
+func (x *LostIDs) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_agentpb_agent_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostIDs.ProtoReflect.Descriptor instead.
+func (*LostIDs) Descriptor() ([]byte, []int) {
+	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *LostIDs) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *LostIDs) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *LostIDs) GetKeptUntil() int64 {
+	if x != nil {
+		return x.KeptUntil
+	}
+	return 0
+}
+
 type RecordDelta struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The ID of a task or an object.
@@ -683,7 +754,7 @@ type RecordDelta struct {
 
 func (x *RecordDelta) Reset() {
 	*x = RecordDelta{}
-	mi := &file_agent_agentpb_agent_proto_msgTypes[7]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +766,7 @@ func (x *RecordDelta) String() string {
 func (*RecordDelta) ProtoMessage() {}
 
 func (x *RecordDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_agentpb_agent_proto_msgTypes[7]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +779,7 @@ func (x *RecordDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordDelta.ProtoReflect.Descriptor instead.
 func (*RecordDelta) Descriptor() ([]byte, []int) {
-	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{7}
+	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RecordDelta) GetId() uint64 {
@@ -738,7 +809,7 @@ type ScheduleFlags struct {
 
 func (x *ScheduleFlags) Reset() {
 	*x = ScheduleFlags{}
-	mi := &file_agent_agentpb_agent_proto_msgTypes[8]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +821,7 @@ func (x *ScheduleFlags) String() string {
 func (*ScheduleFlags) ProtoMessage() {}
 
 func (x *ScheduleFlags) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_agentpb_agent_proto_msgTypes[8]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +834,7 @@ func (x *ScheduleFlags) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleFlags.ProtoReflect.Descriptor instead.
 func (*ScheduleFlags) Descriptor() ([]byte, []int) {
-	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{8}
+	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ScheduleFlags) GetPlatformEvacuating() bool {
@@ -791,7 +862,7 @@ type CellAddress struct {
 
 func (x *CellAddress) Reset() {
 	*x = CellAddress{}
-	mi := &file_agent_agentpb_agent_proto_msgTypes[9]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +874,7 @@ func (x *CellAddress) String() string {
 func (*CellAddress) ProtoMessage() {}
 
 func (x *CellAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_agentpb_agent_proto_msgTypes[9]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +887,7 @@ func (x *CellAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellAddress.ProtoReflect.Descriptor instead.
 func (*CellAddress) Descriptor() ([]byte, []int) {
-	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{9}
+	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CellAddress) GetCell() string {
@@ -845,7 +916,7 @@ type ReportResult struct {
 
 func (x *ReportResult) Reset() {
 	*x = ReportResult{}
-	mi := &file_agent_agentpb_agent_proto_msgTypes[10]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +928,7 @@ func (x *ReportResult) String() string {
 func (*ReportResult) ProtoMessage() {}
 
 func (x *ReportResult) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_agentpb_agent_proto_msgTypes[10]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +941,7 @@ func (x *ReportResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResult.ProtoReflect.Descriptor instead.
 func (*ReportResult) Descriptor() ([]byte, []int) {
-	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{10}
+	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReportResult) GetCell() string {
@@ -908,7 +979,7 @@ type RegistrationRefusal struct {
 
 func (x *RegistrationRefusal) Reset() {
 	*x = RegistrationRefusal{}
-	mi := &file_agent_agentpb_agent_proto_msgTypes[11]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +991,7 @@ func (x *RegistrationRefusal) String() string {
 func (*RegistrationRefusal) ProtoMessage() {}
 
 func (x *RegistrationRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_agentpb_agent_proto_msgTypes[11]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +1004,7 @@ func (x *RegistrationRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationRefusal.ProtoReflect.Descriptor instead.
 func (*RegistrationRefusal) Descriptor() ([]byte, []int) {
-	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{11}
+	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RegistrationRefusal) GetCell() string {
@@ -974,7 +1045,7 @@ type Redirect struct {
 
 func (x *Redirect) Reset() {
 	*x = Redirect{}
-	mi := &file_agent_agentpb_agent_proto_msgTypes[12]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1057,7 @@ func (x *Redirect) String() string {
 func (*Redirect) ProtoMessage() {}
 
 func (x *Redirect) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_agentpb_agent_proto_msgTypes[12]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1070,7 @@ func (x *Redirect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirect.ProtoReflect.Descriptor instead.
 func (*Redirect) Descriptor() ([]byte, []int) {
-	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{12}
+	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Redirect) GetAddress() string {
@@ -1020,7 +1091,7 @@ type ResolveCellRequest struct {
 
 func (x *ResolveCellRequest) Reset() {
 	*x = ResolveCellRequest{}
-	mi := &file_agent_agentpb_agent_proto_msgTypes[13]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1103,7 @@ func (x *ResolveCellRequest) String() string {
 func (*ResolveCellRequest) ProtoMessage() {}
 
 func (x *ResolveCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_agentpb_agent_proto_msgTypes[13]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1116,7 @@ func (x *ResolveCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveCellRequest.ProtoReflect.Descriptor instead.
 func (*ResolveCellRequest) Descriptor() ([]byte, []int) {
-	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{13}
+	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ResolveCellRequest) GetCell() string {
@@ -1071,7 +1142,7 @@ type ResolveCellResponse struct {
 
 func (x *ResolveCellResponse) Reset() {
 	*x = ResolveCellResponse{}
-	mi := &file_agent_agentpb_agent_proto_msgTypes[14]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1154,7 @@ func (x *ResolveCellResponse) String() string {
 func (*ResolveCellResponse) ProtoMessage() {}
 
 func (x *ResolveCellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_agentpb_agent_proto_msgTypes[14]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1167,7 @@ func (x *ResolveCellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveCellResponse.ProtoReflect.Descriptor instead.
 func (*ResolveCellResponse) Descriptor() ([]byte, []int) {
-	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{14}
+	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ResolveCellResponse) GetAddress() string {
@@ -1157,7 +1228,7 @@ const file_agent_agentpb_agent_proto_rawDesc = "" +
 	"is_relayed\x18F \x01(\bR\tisRelayed\x12\x1e\n" +
 	"\n" +
 	"round_trip\x18\x98\x02 \x01(\rR\troundTrip\x127\n" +
-	"\taddresses\x18\x99\x02 \x03(\v2\x18.umbra.agent.CellAddressR\taddresses\"\x8b\x05\n" +
+	"\taddresses\x18\x99\x02 \x03(\v2\x18.umbra.agent.CellAddressR\taddresses\"\xbd\x05\n" +
 	"\x0eScheduleUpdate\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x12\n" +
@@ -1175,7 +1246,13 @@ const file_agent_agentpb_agent_proto_rawDesc = "" +
 	"\frecord_delta\x18\x99\x02 \x01(\v2\x18.umbra.agent.RecordDeltaR\vrecordDelta\x12:\n" +
 	"\vtask_deltas\x18\x9a\x02 \x03(\v2\x18.umbra.agent.RecordDeltaR\n" +
 	"taskDeltas\x12>\n" +
-	"\robject_deltas\x18\x9b\x02 \x03(\v2\x18.umbra.agent.RecordDeltaR\fobjectDeltas\"1\n" +
+	"\robject_deltas\x18\x9b\x02 \x03(\v2\x18.umbra.agent.RecordDeltaR\fobjectDeltas\x120\n" +
+	"\blost_ids\x18\xd8\x04 \x03(\v2\x14.umbra.agent.LostIDsR\alostIds\"R\n" +
+	"\aLostIDs\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x1d\n" +
+	"\n" +
+	"kept_until\x18\x03 \x01(\x03R\tkeptUntil\"1\n" +
 	"\vRecordDelta\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"~\n" +
@@ -1218,7 +1295,7 @@ func file_agent_agentpb_agent_proto_rawDescGZIP() []byte {
 	return file_agent_agentpb_agent_proto_rawDescData
 }
 
-var file_agent_agentpb_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_agent_agentpb_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_agent_agentpb_agent_proto_goTypes = []any{
 	(*LocatePlatformsRequest)(nil),  // 0: umbra.agent.LocatePlatformsRequest
 	(*LocatePlatformsResponse)(nil), // 1: umbra.agent.LocatePlatformsResponse
@@ -1227,57 +1304,59 @@ var file_agent_agentpb_agent_proto_goTypes = []any{
 	(*NumberedReport)(nil),          // 4: umbra.agent.NumberedReport
 	(*SessionResponse)(nil),         // 5: umbra.agent.SessionResponse
 	(*ScheduleUpdate)(nil),          // 6: umbra.agent.ScheduleUpdate
-	(*RecordDelta)(nil),             // 7: umbra.agent.RecordDelta
-	(*ScheduleFlags)(nil),           // 8: umbra.agent.ScheduleFlags
-	(*CellAddress)(nil),             // 9: umbra.agent.CellAddress
-	(*ReportResult)(nil),            // 10: umbra.agent.ReportResult
-	(*RegistrationRefusal)(nil),     // 11: umbra.agent.RegistrationRefusal
-	(*Redirect)(nil),                // 12: umbra.agent.Redirect
-	(*ResolveCellRequest)(nil),      // 13: umbra.agent.ResolveCellRequest
-	(*ResolveCellResponse)(nil),     // 14: umbra.agent.ResolveCellResponse
-	nil,                             // 15: umbra.agent.LocatePlatformsRequest.PreviousShardsEntry
-	nil,                             // 16: umbra.agent.LocatePlatformsRequest.RegistrationTimesEntry
-	(*ledgerpb.Registration)(nil),   // 17: umbra.ledger.Registration
-	(*ledgerpb.Report)(nil),         // 18: umbra.ledger.Report
-	(*ledgerpb.Cell)(nil),           // 19: umbra.ledger.Cell
-	(*ledgerpb.Task)(nil),           // 20: umbra.ledger.Task
-	(*ledgerpb.Object)(nil),         // 21: umbra.ledger.Object
-	(*ledgerpb.TaskNotice)(nil),     // 22: umbra.ledger.TaskNotice
-	(ledgerpb.Refusal)(0),           // 23: umbra.ledger.Refusal
+	(*LostIDs)(nil),                 // 7: umbra.agent.LostIDs
+	(*RecordDelta)(nil),             // 8: umbra.agent.RecordDelta
+	(*ScheduleFlags)(nil),           // 9: umbra.agent.ScheduleFlags
+	(*CellAddress)(nil),             // 10: umbra.agent.CellAddress
+	(*ReportResult)(nil),            // 11: umbra.agent.ReportResult
+	(*RegistrationRefusal)(nil),     // 12: umbra.agent.RegistrationRefusal
+	(*Redirect)(nil),                // 13: umbra.agent.Redirect
+	(*ResolveCellRequest)(nil),      // 14: umbra.agent.ResolveCellRequest
+	(*ResolveCellResponse)(nil),     // 15: umbra.agent.ResolveCellResponse
+	nil,                             // 16: umbra.agent.LocatePlatformsRequest.PreviousShardsEntry
+	nil,                             // 17: umbra.agent.LocatePlatformsRequest.RegistrationTimesEntry
+	(*ledgerpb.Registration)(nil),   // 18: umbra.ledger.Registration
+	(*ledgerpb.Report)(nil),         // 19: umbra.ledger.Report
+	(*ledgerpb.Cell)(nil),           // 20: umbra.ledger.Cell
+	(*ledgerpb.Task)(nil),           // 21: umbra.ledger.Task
+	(*ledgerpb.Object)(nil),         // 22: umbra.ledger.Object
+	(*ledgerpb.TaskNotice)(nil),     // 23: umbra.ledger.TaskNotice
+	(ledgerpb.Refusal)(0),           // 24: umbra.ledger.Refusal
 }
 var file_agent_agentpb_agent_proto_depIdxs = []int32{
-	15, // 0: umbra.agent.LocatePlatformsRequest.previous_shards:type_name -> umbra.agent.LocatePlatformsRequest.PreviousShardsEntry
-	16, // 1: umbra.agent.LocatePlatformsRequest.registration_times:type_name -> umbra.agent.LocatePlatformsRequest.RegistrationTimesEntry
-	17, // 2: umbra.agent.SessionRequest.registrations:type_name -> umbra.ledger.Registration
+	16, // 0: umbra.agent.LocatePlatformsRequest.previous_shards:type_name -> umbra.agent.LocatePlatformsRequest.PreviousShardsEntry
+	17, // 1: umbra.agent.LocatePlatformsRequest.registration_times:type_name -> umbra.agent.LocatePlatformsRequest.RegistrationTimesEntry
+	18, // 2: umbra.agent.SessionRequest.registrations:type_name -> umbra.ledger.Registration
 	4,  // 3: umbra.agent.SessionRequest.reports:type_name -> umbra.agent.NumberedReport
 	3,  // 4: umbra.agent.SessionRequest.held_records:type_name -> umbra.agent.HeldRecords
-	18, // 5: umbra.agent.NumberedReport.report:type_name -> umbra.ledger.Report
+	19, // 5: umbra.agent.NumberedReport.report:type_name -> umbra.ledger.Report
 	6,  // 6: umbra.agent.SessionResponse.updates:type_name -> umbra.agent.ScheduleUpdate
-	10, // 7: umbra.agent.SessionResponse.results:type_name -> umbra.agent.ReportResult
-	12, // 8: umbra.agent.SessionResponse.redirect:type_name -> umbra.agent.Redirect
-	11, // 9: umbra.agent.SessionResponse.refusals:type_name -> umbra.agent.RegistrationRefusal
-	9,  // 10: umbra.agent.SessionResponse.addresses:type_name -> umbra.agent.CellAddress
-	19, // 11: umbra.agent.ScheduleUpdate.record:type_name -> umbra.ledger.Cell
-	20, // 12: umbra.agent.ScheduleUpdate.tasks:type_name -> umbra.ledger.Task
-	21, // 13: umbra.agent.ScheduleUpdate.objects:type_name -> umbra.ledger.Object
-	8,  // 14: umbra.agent.ScheduleUpdate.flags:type_name -> umbra.agent.ScheduleFlags
-	22, // 15: umbra.agent.ScheduleUpdate.notices:type_name -> umbra.ledger.TaskNotice
-	7,  // 16: umbra.agent.ScheduleUpdate.record_delta:type_name -> umbra.agent.RecordDelta
-	7,  // 17: umbra.agent.ScheduleUpdate.task_deltas:type_name -> umbra.agent.RecordDelta
-	7,  // 18: umbra.agent.ScheduleUpdate.object_deltas:type_name -> umbra.agent.RecordDelta
-	9,  // 19: umbra.agent.ScheduleFlags.silent_cells:type_name -> umbra.agent.CellAddress
-	23, // 20: umbra.agent.ReportResult.refusal:type_name -> umbra.ledger.Refusal
-	0,  // 21: umbra.agent.AgentService.LocatePlatforms:input_type -> umbra.agent.LocatePlatformsRequest
-	2,  // 22: umbra.agent.AgentService.OpenSession:input_type -> umbra.agent.SessionRequest
-	13, // 23: umbra.agent.AgentService.ResolveCell:input_type -> umbra.agent.ResolveCellRequest
-	1,  // 24: umbra.agent.AgentService.LocatePlatforms:output_type -> umbra.agent.LocatePlatformsResponse
-	5,  // 25: umbra.agent.AgentService.OpenSession:output_type -> umbra.agent.SessionResponse
-	14, // 26: umbra.agent.AgentService.ResolveCell:output_type -> umbra.agent.ResolveCellResponse
-	24, // [24:27] is the sub-list for method output_type
-	21, // [21:24] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	11, // 7: umbra.agent.SessionResponse.results:type_name -> umbra.agent.ReportResult
+	13, // 8: umbra.agent.SessionResponse.redirect:type_name -> umbra.agent.Redirect
+	12, // 9: umbra.agent.SessionResponse.refusals:type_name -> umbra.agent.RegistrationRefusal
+	10, // 10: umbra.agent.SessionResponse.addresses:type_name -> umbra.agent.CellAddress
+	20, // 11: umbra.agent.ScheduleUpdate.record:type_name -> umbra.ledger.Cell
+	21, // 12: umbra.agent.ScheduleUpdate.tasks:type_name -> umbra.ledger.Task
+	22, // 13: umbra.agent.ScheduleUpdate.objects:type_name -> umbra.ledger.Object
+	9,  // 14: umbra.agent.ScheduleUpdate.flags:type_name -> umbra.agent.ScheduleFlags
+	23, // 15: umbra.agent.ScheduleUpdate.notices:type_name -> umbra.ledger.TaskNotice
+	8,  // 16: umbra.agent.ScheduleUpdate.record_delta:type_name -> umbra.agent.RecordDelta
+	8,  // 17: umbra.agent.ScheduleUpdate.task_deltas:type_name -> umbra.agent.RecordDelta
+	8,  // 18: umbra.agent.ScheduleUpdate.object_deltas:type_name -> umbra.agent.RecordDelta
+	7,  // 19: umbra.agent.ScheduleUpdate.lost_ids:type_name -> umbra.agent.LostIDs
+	10, // 20: umbra.agent.ScheduleFlags.silent_cells:type_name -> umbra.agent.CellAddress
+	24, // 21: umbra.agent.ReportResult.refusal:type_name -> umbra.ledger.Refusal
+	0,  // 22: umbra.agent.AgentService.LocatePlatforms:input_type -> umbra.agent.LocatePlatformsRequest
+	2,  // 23: umbra.agent.AgentService.OpenSession:input_type -> umbra.agent.SessionRequest
+	14, // 24: umbra.agent.AgentService.ResolveCell:input_type -> umbra.agent.ResolveCellRequest
+	1,  // 25: umbra.agent.AgentService.LocatePlatforms:output_type -> umbra.agent.LocatePlatformsResponse
+	5,  // 26: umbra.agent.AgentService.OpenSession:output_type -> umbra.agent.SessionResponse
+	15, // 27: umbra.agent.AgentService.ResolveCell:output_type -> umbra.agent.ResolveCellResponse
+	25, // [25:28] is the sub-list for method output_type
+	22, // [22:25] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_agent_agentpb_agent_proto_init() }
@@ -1291,7 +1370,7 @@ func file_agent_agentpb_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_agent_agentpb_agent_proto_rawDesc), len(file_agent_agentpb_agent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -145,6 +145,7 @@ func (c *Cell) ApplyUpdate(update *agentpb.ScheduleUpdate) {
 	}
 	c.sequence = update.Sequence
 	c.cacheHistory(update)
+	c.store.unknown.observeUpdate(update)
 	if update.Full {
 		c.clearSchedule()
 	}
@@ -196,8 +197,8 @@ func (c *Cell) clearSchedule() {
 	}
 	for _, o := range c.store.objects {
 		o.record = nil
-		c.queueObject(o)
 	}
+	c.requeueUnlistedObjects()
 	c.inventory.reportNumber, c.inventory.isListed = 0, false
 }
 

@@ -31,6 +31,7 @@ type store struct {
 	scrubAt int64
 	// scrubbedID is the object that the scrubber chose last.
 	scrubbedID uint64
+	unknown    unknownObjects
 }
 
 // object is everything that the cell has for one object.
@@ -268,7 +269,7 @@ func (c *Cell) releaseObject(o *object) {
 	if !o.isStored {
 		index, _ := c.searchObjects(o.id)
 		c.store.objects = slices.Delete(c.store.objects, index, index+1)
-	} else if !c.isReconciling() {
+	} else if !c.isReconciling() && !c.keepUnknownObject(o) {
 		o.forgetVersions()
 		c.startObjectOperation(o, &Operation{Kind: OperationDelete})
 	}

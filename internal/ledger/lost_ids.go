@@ -1,0 +1,46 @@
+package ledger
+
+import (
+	"cmp"
+	"encoding/binary"
+	"iter"
+	"strconv"
+	"strings"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// lostIDsPrefix precedes the first sequence after a restore. The value has the last sequence before it, and its time, as two big-endian 64-bit numbers.
+const lostIDsPrefix = "restore/lost-ids/"
+
+// LostIDs are the ids that a history may have issued which the ledger lacks. An id is the sequence of the transaction that creates its record.
+// The absence of such a record is no decision, so a cell keeps the data, for a later restore from a newer source.
+type LostIDs struct {
+	First, Last uint64
+	// KeptUntil is a ledger time.
+	KeptUntil int64
+}
+
+// RecordLostIDs adds the ids between lastSequence and transaction, the first of a restore, to the result of ListLostIDs.
+func RecordLostIDs(transaction *ledgerpb.Transaction, lastSequence uint64) {
+	transaction.Settings = append(transaction.Settings, &ledgerpb.Setting{
+		Key: lostIDsPrefix + strconv.FormatUint(transaction.Sequence, 10), Revision: transaction.Sequence,
+		Value: binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, lastSequence), uint64(transaction.Time)),
+	})
+}
+
+// ListLostIDs yields the ids that each restore within the retention of objects has skipped.
+func (s *State) ListLostIDs() iter.Seq[LostIDs] {
+	return func(yield func(LostIDs) bool) {
+		for setting := range s.Settings(lostIDsPrefix) {
+			if !strings.HasPrefix(setting.Key, lostIDsPrefix) {
+				return
+			}
+			lastSequence, restoreTime := binary.BigEndian.Uint64(setting.Value), int64(binary.BigEndian.Uint64(setting.Value[8:]))
+			lost := LostIDs{lastSequence + 1, setting.Revision - 1, restoreTime + cmp.Or(s.Policy().GetObjectRetention(), DefaultObjectRetention)}
+			if lost.KeptUntil > s.Time() && !yield(lost) {
+				return
+			}
+		}
+	}
+}
