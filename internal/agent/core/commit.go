@@ -35,6 +35,8 @@ type commit struct {
 	// and when it must be repeated.
 	replicas             []*ledgerpb.Replica
 	replicationStartedAt int64
+	// omitsGround is set if that replication has left out the ground cells, so that it must be repeated at contact.
+	omitsGround bool
 	// probeAt is when the planner is next told that replication is slow.
 	probeAt  int64
 	receipts []*ledgerpb.Receipt
@@ -94,7 +96,7 @@ func (c *Cell) advanceCommit(j *job) {
 	case pending.level == levelLocal:
 		pending.receipts = []*ledgerpb.Receipt{c.makeOwnReceipt(c.findObject(j.id).getRecord().GetReplicas())}
 		c.reportCommit(j)
-	case ledger.HasData(pending.content) && pending.replicas == nil:
+	case ledger.HasData(pending.content) && (pending.replicas == nil || pending.omitsGround && c.isSynchronized):
 		c.startReplication(j)
 	default:
 		c.reportCommit(j)
@@ -267,6 +269,11 @@ func (pending *commit) isPartOfMove() bool {
 func (c *Cell) startReplication(j *job) {
 	pending, record := j.commit, c.findObject(j.id).getRecord()
 	chain := c.listChain(j, record)
+	if pending.omitsGround = pending.purpose == PurposeResult && c.awaitsGroundLink(record, chain); pending.omitsGround {
+		if chain = omitGroundCells(record, chain); len(chain) == 0 {
+			return
+		}
+	}
 	if record == nil || pending.purpose != PurposeResult && j.handoff == nil && isAnyFetching(record, chain) || c.awaitsGroundLink(record, chain) {
 		return
 	}

@@ -11,3 +11,8 @@ import (
 func (c *Cell) awaitsGroundLink(record *ledgerpb.Object, chain []string) bool {
 	return !c.isSynchronized && slices.ContainsFunc(chain, func(name string) bool { return ledger.FindReplica(record, name).GetIsGround() })
 }
+
+// omitGroundCells returns the part of chain that a result can reach without a session. A degraded cell can offer only a result that its partner holds.
+func omitGroundCells(record *ledgerpb.Object, chain []string) []string {
+	return slices.DeleteFunc(chain, func(name string) bool { return ledger.FindReplica(record, name).GetIsGround() })
+}
