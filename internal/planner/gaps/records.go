@@ -47,7 +47,7 @@ func EditDispatch(task *ledgerpb.Task) *ledgerpb.Dispatch {
 
 // RecordStart notes in task, a new record, that its job has run for runTime by end. Backfill may have started it before its reservation.
 func RecordStart(task *ledgerpb.Task, end, runTime int64) {
-	dispatch, start := ledger.GetDispatch(task), max(task.SubmittedAt, end-runTime)
+	dispatch, start := ledger.GetDispatch(task), max(task.SubmittedAt, task.Spec.EarliestStart, end-runTime)
 	if start >= dispatch.GetStart() {
 		return
 	}
