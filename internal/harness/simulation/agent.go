@@ -36,6 +36,7 @@ type agent struct {
 
 	jobs      map[uint64]*job
 	cancelled map[*core.Operation]bool
+	exitLog   exitLog
 	session   *session
 	// unreachableLeader is the target of a redirect that did not answer, or nil.
 	unreachableLeader *server
@@ -246,18 +247,4 @@ func (a *agent) RecordEvent(event *umbrav1.JobEvent) {
 	a.checkDispatchedStart(event)
 	a.checkHandoffStart(event)
 	a.observeStageEvent(event)
-}
-
-// SaveExit implements core.Effects. A crash may precede the write.
-func (a *agent) SaveExit(exit *ledgerpb.ExitReport) {
-	saved := proto.CloneOf(exit)
-	a.Schedule(a.fleet.syncLatency, func() {
-		a.cell.disk.exits[saved.Instance.TaskId] = saved
-		a.cell.recordRelease(saved.Claim)
-	})
-}
-
-// ForgetExit implements core.Effects.
-func (a *agent) ForgetExit(taskID uint64) {
-	a.Schedule(a.fleet.syncLatency, func() { delete(a.cell.disk.exits, taskID) })
 }

@@ -36,6 +36,8 @@ type fleetWorkload struct {
 	tenants          []string
 	// programEventDivisor divides the rates at which programs fail and request checkpoints.
 	programEventDivisor int
+	// localPointPercent and checkpointPercent are the rates of those requests, for each programInterval.
+	localPointPercent, checkpointPercent int
 
 	// requests lists them all from the start, and views every revision of the directory so far.
 	requests    []*request
@@ -49,6 +51,7 @@ type fleetWorkload struct {
 func newEmptyFleet(c *cluster, shardCount int) *fleetWorkload {
 	w := &fleetWorkload{cluster: c, linkRate: 100_000_000, operationLatency: world.DrawOne(c.World, 5*time.Millisecond, 100*time.Millisecond, 600*time.Millisecond)}
 	w.tenants, w.programEventDivisor = []string{"a", "b", "c"}, 1
+	w.localPointPercent, w.checkpointPercent = 3, 5
 	c.tickInterval, c.otherHosts = 25*time.Millisecond, []string{clientHost}
 	for len(c.groups) < shardCount {
 		c.addGroup()

@@ -84,10 +84,10 @@ func (a *agent) runPrograms() {
 			a.endProgram(job, chooseFailure(task))
 		case job.runTime.Milliseconds() >= task.Spec.Duration*neededPercent/100:
 			a.endProgram(job, driver.Exit{})
-		case !job.isSignalled && w.drawProgramEvent(3):
+		case !job.isSignalled && w.drawProgramEvent(w.localPointPercent):
 			w.counters["local points requested"]++
 			job.requestID, job.requestedDigest = a.core.RequestLocalPoint(task.Id, task.Epoch), ""
-		case w.drawProgramEvent(5) || job.isSignalled && w.DrawPercent(30):
+		case w.drawProgramEvent(w.checkpointPercent) || job.isSignalled && w.DrawPercent(30):
 			job.requestID, job.requestedDigest = a.core.RequestCheckpoint(task.Id, task.Epoch), job.lastDigest
 			if job.isSignalled && job.runTimeAtResponse == 0 {
 				job.runTimeAtResponse = job.runTime

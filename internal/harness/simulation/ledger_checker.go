@@ -62,6 +62,7 @@ type ledgerChecker struct {
 	contention *contentionChecker
 	// evictedForWindow holds the previous records of the instances that the last transaction evicted for an earlier reservation.
 	evictedForWindow []*ledgerpb.Task
+	savedWork        savedWorkChecker
 	// publishedLimits holds each cell's publications, in order.
 	publishedLimits map[string][][]*ledgerpb.LimitStep
 }
@@ -151,6 +152,7 @@ func (l *ledgerChecker) applyTransaction(transaction *ledgerpb.Transaction) {
 		l.checkCapabilities(name)
 	}
 	l.checkRestoreEnd(transaction)
+	l.checkSavedWork()
 	if l.contention != nil {
 		l.contention.observeTransaction()
 	}
@@ -311,6 +313,7 @@ func (l *ledgerChecker) applyTask(task *ledgerpb.Task) {
 	if l.contention != nil {
 		l.contention.observeTask(old, task)
 	}
+	l.recordInstanceEnd(old, task)
 	l.recordTask(task)
 	if !isLive(task) {
 		c.counters["tasks: "+task.Status.String()]++

@@ -34,6 +34,8 @@ const (
 	WorkloadGround Workload = "ground"
 	// WorkloadPipelines is WorkloadFleet with more pipelines than the fleet can finish.
 	WorkloadPipelines Workload = "pipelines"
+	// WorkloadGaps fails cells, and takes them out of service, during and after planned gaps of their ground links.
+	WorkloadGaps Workload = "gaps"
 	// WorkloadContention overloads a few cells, with quotas, maintenance and restores, and with few faults.
 	WorkloadContention Workload = "contention"
 	// WorkloadSaves is WorkloadContention with more tasks and more slack, and with mostly programs that save only on their stop signal.
@@ -99,6 +101,10 @@ func Run(kind Workload, seed uint64, trace io.Writer) (result Result) {
 		cluster.workload = fleet
 		faultDuration = fleetFaultDuration
 		recoveryTimeout = 90 * time.Second
+	case WorkloadGaps:
+		cluster.workload = newGapWorkload(cluster)
+		faultDuration = gapLoadDuration
+		recoveryTimeout = 7 * time.Minute
 	case WorkloadContention, WorkloadSaves:
 		cluster.workload = newContentionWorkload(cluster, kind == WorkloadSaves)
 		faultDuration = contentionLoadDuration
@@ -108,8 +114,8 @@ func Run(kind Workload, seed uint64, trace io.Writer) (result Result) {
 	}
 	cluster.start()
 	injector := &injector{cluster: cluster}
-	// The contention workload injects its few faults itself.
-	if faults := cluster.workload.startLoad(); kind != WorkloadContention && kind != WorkloadSaves {
+	// These workloads inject their faults themselves.
+	if faults := cluster.workload.startLoad(); kind != WorkloadContention && kind != WorkloadSaves && (kind != WorkloadGaps || faults != nil) {
 		injector = startInjector(cluster, faults)
 	}
 	w.RunUntil(faultDuration, nil)

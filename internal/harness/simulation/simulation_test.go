@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -22,6 +23,7 @@ var (
 	seedCount       = flag.Uint64("seeds", 0, "number of seeds to run; 0 selects the quick set")
 	firstSeed       = flag.Uint64("first-seed", 1, "first seed to run")
 	maxFailureCount = flag.Uint64("max-failures", 20, "number of failed seeds after which a workload stops")
+	listedCounter   = flag.String("list-seeds", "", "print the seeds that reach a counter with this prefix")
 	isTracing       = flag.Bool("print-log", false, "print the log of each run")
 )
 
@@ -72,7 +74,9 @@ func runSeeds(t *testing.T, workload Workload, quickSeedCount uint64) Counters {
 		totals["seeds"]++
 		virtualDuration += result.Duration
 		for name, value := range result.Counters {
-			totals[name] += value
+			if totals[name] += value; *listedCounter != "" && strings.HasPrefix(name, *listedCounter) {
+				t.Logf("%s in seed %d", name, seed)
+			}
 		}
 		return failureCount < *maxFailureCount
 	})
@@ -124,6 +128,11 @@ func TestGroundWorkload(t *testing.T) {
 
 func TestPipelineWorkload(t *testing.T) {
 	requireCoverage(t, runSeeds(t, WorkloadPipelines, 16), "tasks rejected with their pipeline", "dependencies met")
+}
+
+func TestGapWorkload(t *testing.T) {
+	requireCoverage(t, runSeeds(t, WorkloadGaps, 60), "saved work checked: point", "saved work checked: result", "handoffs adopted", "resumptions adopted",
+		"fault in a gap: reset", "fault in a gap: drain", "fault in a gap: wipe", "fault in a gap: maintenance", "fault in a gap: rollback")
 }
 
 func TestContentionWorkload(t *testing.T) {
