@@ -22,9 +22,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
-// markerPrefix and a producer's id are the key of its failure marker, whose value is its request ID.
-const markerPrefix = "failed-dependencies/"
-
 // A producer should finish handoffMargin milliseconds, and handoffPercent of its consumer's duration, before the consumer must start.
 const (
 	handoffMargin  = 2 * lifecycle.RejectionMargin
@@ -91,7 +88,7 @@ func NewGraph(state *ledger.State, committer *commit.Committer, decider Decider)
 	return &Graph{state: state, committer: committer, decider: decider, producers: map[uint64]*producer{}, consumers: map[uint64]*consumer{}}
 }
 
-func makeMarkerKey(id uint64) string { return markerPrefix + strconv.FormatUint(id, 10) }
+func makeMarkerKey(id uint64) string { return ledger.FailureMarkerPrefix + strconv.FormatUint(id, 10) }
 
 // Observe updates the graph after change was applied or reverted.
 func (g *Graph) Observe(change *ledger.Change) {
@@ -103,7 +100,7 @@ func (g *Graph) Observe(change *ledger.Change) {
 		}
 	}
 	for _, setting := range change.Settings {
-		if suffix, isMarker := strings.CutPrefix(setting.New.GetKey(), markerPrefix); isMarker {
+		if suffix, isMarker := strings.CutPrefix(setting.New.GetKey(), ledger.FailureMarkerPrefix); isMarker {
 			id, _ := strconv.ParseUint(suffix, 10, 64)
 			g.observeMarker(id)
 		}
