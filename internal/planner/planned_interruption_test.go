@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
 // expectFirstInstanceRunning fails unless the task has power in its first epoch.
@@ -113,7 +114,7 @@ func TestExitAfterAStopSignalBlamesNeitherTaskNorCell(t *testing.T) {
 	for _, requestID := range requestIDs {
 		s.submit(requestID, 100, minute, hour, asProgram, withGracePeriod(second), onPlatform("p0"))
 	}
-	for range 2 * maxInterruptedRestarts {
+	for range 2 * lifecycle.MaxInterruptedRestarts {
 		for _, requestID := range requestIDs {
 			s.execute(newExitCommand(s.tasks[requestID], &pb.ExitReport{Interrupted: true, IsPlanned: true}))
 			s.expectStatus(requestID, pb.Status_STATUS_STARTED)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/planner/liveness"
 )
 
@@ -28,8 +29,8 @@ func TestUnchargedRestartsAreBoundedBackOffAndChangeCells(t *testing.T) {
 		newExit       func() *pb.ExitReport
 		expectedCount int
 	}{
-		"interrupted": {func() *pb.ExitReport { return &pb.ExitReport{ExitCode: 2, Interrupted: true} }, maxInterruptedRestarts + 1},
-		"suspected":   {func() *pb.ExitReport { return &pb.ExitReport{ExitCode: 2, SuspectedCellFault: "low on space"} }, maxSuspectedRestarts + 1},
+		"interrupted": {func() *pb.ExitReport { return &pb.ExitReport{ExitCode: 2, Interrupted: true} }, lifecycle.MaxInterruptedRestarts + 1},
+		"suspected":   {func() *pb.ExitReport { return &pb.ExitReport{ExitCode: 2, SuspectedCellFault: "low on space"} }, lifecycle.MaxSuspectedRestarts + 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newTestShard(t, 2, 2)
@@ -52,7 +53,7 @@ func TestUnchargedRestartsAreBoundedBackOffAndChangeCells(t *testing.T) {
 }
 
 func TestEachKindOfUnchargedRestartHasItsOwnLimit(t *testing.T) {
-	for isInterruptedFirst, firstCount := range map[bool]int{true: maxInterruptedRestarts, false: maxSuspectedRestarts} {
+	for isInterruptedFirst, firstCount := range map[bool]int{true: lifecycle.MaxInterruptedRestarts, false: lifecycle.MaxSuspectedRestarts} {
 		s, exitCount := newTestShard(t, 2, 2), 0
 		s.submit("job", 100, second, hour, withSmallState)
 		instances, _ := s.repeatExit("job", func() *pb.ExitReport {
@@ -62,7 +63,7 @@ func TestEachKindOfUnchargedRestartHasItsOwnLimit(t *testing.T) {
 			return &pb.ExitReport{ExitCode: 2, SuspectedCellFault: "low on space"}
 		})
 		s.expectStatus("job", pb.Status_STATUS_FAILED)
-		expectEqual(t, "instance count", len(instances), maxInterruptedRestarts+maxSuspectedRestarts+1)
+		expectEqual(t, "instance count", len(instances), lifecycle.MaxInterruptedRestarts+lifecycle.MaxSuspectedRestarts+1)
 	}
 }
 
@@ -71,7 +72,7 @@ func TestOnlyCellTakesRestartAfterAvoidance(t *testing.T) {
 	s.submit("job", 100, second, 20*second, withSmallState)
 	instances, _ := s.repeatExit("job", func() *pb.ExitReport { return &pb.ExitReport{ExitCode: 2, SuspectedCellFault: "low on space"} })
 	s.expectStatus("job", pb.Status_STATUS_FAILED)
-	expectEqual(t, "instance count", len(instances), maxSuspectedRestarts+1)
+	expectEqual(t, "instance count", len(instances), lifecycle.MaxSuspectedRestarts+1)
 }
 
 func TestSuspectedFailureWithoutTimeToRestartFails(t *testing.T) {

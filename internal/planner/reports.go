@@ -90,9 +90,6 @@ func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitRe
 	if refusal != nil {
 		return refusal
 	}
-	if ledger.IsTimeoutRevoked(old.Spec, report) {
-		return commit.Refuse(ledgerpb.Refusal_REFUSAL_CONFLICT, "task %d has a higher limit than the one at which epoch=%d timed out", old.Id, old.Epoch)
-	}
 	block := p.exits.Allocate(p.state.KeepsTasksDecoded())
 	task := lifecycle.CopyTaskTo(&block.task, old)
 	task.Epoch = report.Instance.Epoch
@@ -100,21 +97,25 @@ func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitRe
 		task.Usage = report.Usage
 	}
 	task.WorkDone, task.WorkTime = max(0, report.WorkDone), now
+	class := lifecycle.ClassifyExit(now, task, report, p.ComputeRetryMemory(now, task, report))
+	if class == lifecycle.ExitRevoked {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_CONFLICT, "task %d has a higher limit than the one at which epoch=%d timed out", old.Id, old.Epoch)
+	}
 	gaps.RecordStart(task, min(now, cmp.Or(report.ExitedAt, now)), task.WorkDone/task.Spec.Power)
 	transaction := p.committer.NewTransaction(now, task)
-	status := ledgerpb.Status_STATUS_SUCCEEDED
-	isExcused := (report.Interrupted || report.SuspectedCellFault != "") && p.planRestart(now, task, report)
-	if !isExcused {
+	status, isExcused := ledgerpb.Status_STATUS_SUCCEEDED, class == lifecycle.ExitExcused
+	if isExcused {
+		p.planRestart(now, task, report)
+	} else {
 		block.exitCode = report.ExitCode
-		task.ExitCode, task.Failure = &block.exitCode, report.Failure
-		if report.ExitCode != 0 || report.Failure != "" || report.Interrupted {
-			status = ledgerpb.Status_STATUS_FAILED
+		task.ExitCode, task.Failure = &block.exitCode, ""
+		if class != lifecycle.ExitSucceeded {
+			status, task.Failure = ledgerpb.Status_STATUS_FAILED, lifecycle.DescribeFailure(report)
 			task.FailedAttempts++
-			task.Failure = cmp.Or(report.Failure, fmt.Sprintf("job exited with exit_code=%d", report.ExitCode))
 		}
 	}
 	defer p.liveness.RecordJobOutcome(now, old, report)
-	if isExcused || status == ledgerpb.Status_STATUS_FAILED && p.canRetry(now, task, report) {
+	if !class.IsFinal() {
 		lifecycle.RecordEngineFault(task, report.EngineFault)
 		if !isExcused {
 			p.avoidFailedCell(now, task)
@@ -125,7 +126,7 @@ func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitRe
 		lifecycle.ReleaseCell(now, task)
 		task.FencedInstance = nil
 		if !isExcused {
-			p.applyRetryPolicy(now, task, report)
+			p.ApplyRetryPolicy(now, task, report)
 		}
 		p.DecideOrReject(now, task, umbrav1.ReasonCode_REASON_CODE_INSTANCE_RESTARTED)
 		return p.committer.CommitResult(transaction, commit.EmptyResult)

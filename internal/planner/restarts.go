@@ -8,14 +8,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
-// Limits on the restarts of one task that count as no attempt.
-const (
-	// maxInterruptedRestarts applies if the cell has certainly ended the instance.
-	maxInterruptedRestarts = 8
-	// maxSuspectedRestarts applies if the program has failed, and the cell only may have caused that.
-	maxSuspectedRestarts = 2
-)
-
 // maxFailedCells bounds Restart.FailedCells.
 const maxFailedCells = 16
 
@@ -28,28 +20,18 @@ const (
 	avoidanceDuration = 5_000
 	// repeatedAvoidanceDuration replaces it from the second failed attempt on.
 	repeatedAvoidanceDuration = 10 * 60_000
-	// An interruption after restartResetDelay without one begins a new count.
-	restartResetDelay = 10 * 60_000
 )
 
-// planRestart sets the next restart of task, a new record whose instance has sent report.
-// It reports whether the exit is no fault of the job, and the task has such a restart left.
-func (p *Planner) planRestart(now int64, task *ledgerpb.Task, report *ledgerpb.ExitReport) bool {
-	count, suspectedCount, slack := task.Restart.GetCount(), task.Restart.GetSuspectedCount(), computeRestartSlack(now, task)
-	switch {
-	case !report.Interrupted:
-		// A task that could not run again fails with this instance's exit code and logs.
-		if report.SuspectedCellFault == "" || suspectedCount >= maxSuspectedRestarts || slack <= 0 {
-			return false
-		}
-		suspectedCount++
-	case report.IsPlanned:
-		return true
-	case now-task.Restart.GetNotBefore() >= restartResetDelay:
-		count, suspectedCount = 0, 0
-	case count-suspectedCount >= maxInterruptedRestarts:
-		return false
+// planRestart sets the next restart of task, a new record whose instance has sent report, an excused exit.
+func (p *Planner) planRestart(now int64, task *ledgerpb.Task, report *ledgerpb.ExitReport) {
+	if report.Interrupted && report.IsPlanned {
+		return
 	}
+	count, suspectedCount := lifecycle.CountRestarts(now, task, report)
+	if !report.Interrupted {
+		suspectedCount++
+	}
+	slack := lifecycle.ComputeRestartSlack(now, task)
 	notBefore := now + max(0, min(firstRestartDelay<<count, maxRestartDelay, slack/4))
 	failedCells := task.Restart.GetFailedCells()
 	if count > 0 { // Or else two faulty cells that hold the checkpoint would get every restart.
@@ -61,7 +43,6 @@ func (p *Planner) planRestart(now int64, task *ledgerpb.Task, report *ledgerpb.E
 		FailedCells: failedCells,
 	}
 	task.Restart.SuspectedCount = suspectedCount
-	return true
 }
 
 // appendFailedCell returns a copy of failedCells that ends with cellName, and has at most maxFailedCells.
@@ -85,7 +66,7 @@ func (p *Planner) avoidFailedCell(now int64, task *ledgerpb.Task) {
 	}
 	task.Restart = &ledgerpb.Restart{
 		Count: previous.GetCount(), SuspectedCount: previous.GetSuspectedCount(), NotBefore: previous.GetNotBefore(),
-		Cell: task.Cell, AvoidUntil: now + min(duration, computeRestartSlack(now, task)/4),
+		Cell: task.Cell, AvoidUntil: now + min(duration, lifecycle.ComputeRestartSlack(now, task)/4),
 	}
 	task.Restart.FailedCells = failedCells[firstIndex:]
 }
@@ -107,11 +88,6 @@ func (p *Planner) findFirstAvoidedCell(task *ledgerpb.Task, failedCells []string
 		}
 	}
 	return firstIndex
-}
-
-// computeRestartSlack returns for how long the task could wait before it repeats the work since its checkpoint.
-func computeRestartSlack(now int64, task *ledgerpb.Task) int64 {
-	return lifecycle.ComputeRestartExpiry(task, ledger.GetResumePoint(task)) - now
 }
 
 // getReadyTime returns the time before which the task, which has no reservation, does not wait for free load.

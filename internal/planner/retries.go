@@ -2,25 +2,18 @@ package planner
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
 // maxBackoffDoublings keeps a backoff of a year from overflowing.
 const maxBackoffDoublings = 20
 
-// canRetry reports whether a failed task has attempts left, time to repeat the work since its checkpoint, and a failure that its spec repeats.
-func (p *Planner) canRetry(now int64, task *ledgerpb.Task, report *ledgerpb.ExitReport) bool {
-	exitCodes := task.Spec.Retry.GetExitCodes()
-	return task.FailedAttempts < task.Spec.MaxAttempts && computeRestartSlack(now, task) > 0 &&
-		(len(exitCodes) == 0 || report.Interrupted || slices.Contains(exitCodes, report.ExitCode) || p.computeRetryMemory(now, task, report) > task.Spec.MemoryBytes)
-}
-
-// computeRetryMemory returns the memory for the attempt that follows report. It stays within what a cell has.
-func (p *Planner) computeRetryMemory(now int64, task *ledgerpb.Task, report *ledgerpb.ExitReport) int64 {
+// ComputeRetryMemory returns the memory for the attempt that follows report. It stays within what a cell has.
+func (p *Planner) ComputeRetryMemory(now int64, task *ledgerpb.Task, report *ledgerpb.ExitReport) int64 {
 	spec := task.Spec
 	if !report.IsOutOfMemory {
 		return spec.MemoryBytes
@@ -28,16 +21,16 @@ func (p *Planner) computeRetryMemory(now int64, task *ledgerpb.Task, report *led
 	return max(spec.MemoryBytes, min(2*spec.MemoryBytes, spec.Retry.GetMaxMemoryBytes(), p.fleet.getBestRating(now, spec).Get(timeline.Memory)))
 }
 
-// applyRetryPolicy sets the memory and the delay of the next attempt of task, a new record that has released its cell after report.
-func (p *Planner) applyRetryPolicy(now int64, task *ledgerpb.Task, report *ledgerpb.ExitReport) {
+// ApplyRetryPolicy sets the memory and the delay of the next attempt of task, a new record that has released its cell after report.
+func (p *Planner) ApplyRetryPolicy(now int64, task *ledgerpb.Task, report *ledgerpb.ExitReport) {
 	policy := task.Spec.Retry
 	if policy == nil {
 		return
 	}
 	size := ledger.GetJobSize(task.Spec)
-	size.MemoryBytes = p.computeRetryMemory(now, task, report)
+	size.MemoryBytes = p.ComputeRetryMemory(now, task, report)
 	ledger.SetAmendment(task, &ledgerpb.Amendment{Size: size})
-	if delay := min(policy.Backoff<<min(task.FailedAttempts-1, maxBackoffDoublings), computeRestartSlack(now, task)/2); delay > 0 {
+	if delay := min(policy.Backoff<<min(task.FailedAttempts-1, maxBackoffDoublings), lifecycle.ComputeRestartSlack(now, task)/2); delay > 0 {
 		task.Restart = ledger.CopyMessage(cmp.Or(task.Restart, &ledgerpb.Restart{}))
 		task.Restart.NotBefore = now + delay
 		if task.Restart.AvoidUntil > now {

@@ -20,7 +20,7 @@ func listMutations() []mutation {
 	return append(listSyncMutations(), []mutation{
 		{name: "lending", edits: []edit{{"ledger/lending.go", "load = load.Minus(granted)", "load = granted.Times(-1)"}}},
 		{name: "device-isolation", edits: []edit{{"ledger/devices.go", "u.thousandths == 0 || u.tenant == task.Tenant &&", "true ||"}}},
-		{name: "retry-exit-codes", edits: []edit{{"planner/retries.go", "len(exitCodes) == 0 ||", "true ||"}}},
+		{name: "retry-exit-codes", edits: []edit{{"planner/lifecycle/exits.go", "len(exitCodes) == 0 ||", "true ||"}}},
 		{name: "failure-tolerance", edits: []edit{{"planner/dependency/decisions.go", "len(failedIDs) > maxCount {", "len(failedIDs) > maxCount && maxCount == 0 {"}}},
 		{name: "whole-pipeline", edits: []edit{{"planner/pipelines/admission.go", "m.committer.NewTransaction(now)\n\tfor _, old := range pipeline.tasks {", "m.committer.NewTransaction(now)\n\tfor _, old := range pipeline.tasks[1:] {"}}},
 		{name: "required-labels", edits: []edit{{"ledger/requirements.go", "!isFound || value != requirement.Value", "isFound && value != requirement.Value"}}},
