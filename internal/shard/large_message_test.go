@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -75,7 +77,7 @@ func TestExpiryOfALargeSpecEndsNoWatch(t *testing.T) {
 	f.records = require.Value(store.Open(f.storeConfig))
 
 	request, result := &shardpb.WatchRequest{Tasks: &storepb.TaskFilter{RequestIds: []string{"watched"}}}, &shardpb.WatchResult{}
-	if err := (&Replica{store: f.records}).scanFeed(t.Context(), request, result); err != nil || len(result.Transactions) == 0 {
+	if err := (&Replica{store: f.records, writtenFeedScans: semaphore.NewWeighted(1)}).scanFeed(t.Context(), request, result); err != nil || len(result.Transactions) == 0 {
 		t.Errorf("the watch got %d transactions and the error %v, expected those of its task", len(result.Transactions), err)
 	}
 	unfiltered := &shardpb.WatchRequest{Tasks: &storepb.TaskFilter{}}

@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/kobalt-orbital/umbra/internal/base/admission"
 	"github.com/kobalt-orbital/umbra/internal/base/raftlog"
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
@@ -70,8 +72,10 @@ type Replica struct {
 	view  atomic.Pointer[LeaderView]
 	stats atomic.Pointer[Stats]
 
-	watchIndex watchIndex
-	feedScans  *admission.Pool[string]
+	watchIndex       watchIndex
+	feedIndex        feedIndex
+	feedScans        *admission.Pool[string]
+	writtenFeedScans *semaphore.Weighted
 }
 
 // LeaderView is a Leadership, with a channel that is closed when it is outdated.
@@ -85,6 +89,7 @@ func Open(config Config) (*Replica, error) {
 	config.FS = cmp.Or(config.FS, vfs.Default)
 	config.Logger = cmp.Or(config.Logger, slog.Default()).With("shard", config.ID)
 	r := &Replica{config: config, inbox: make(chan func(), inboxCapacity), wake: wait.NewSignal(), stopped: make(chan struct{})}
+	r.writtenFeedScans = semaphore.NewWeighted(maxWrittenFeedScans)
 	r.feedScans = admission.NewPool[string](admission.Limits{MinShare: maxTenantFeedScans, MaxShare: maxTenantFeedScans})
 	err := r.openParts()
 	if errors.Is(err, store.ErrCorrupt) {

@@ -21,6 +21,8 @@ const (
 	// partBytes is the size at which a result ends within a transaction, whose specs can exceed a message.
 	partBytes          = 16 << 20
 	maxTenantFeedScans = 4
+	// maxWrittenFeedScans bounds the reads of all tenants that decode the feed at once.
+	maxWrittenFeedScans = 4
 )
 
 // Poll returns the next committed changes that request selects, or none after
@@ -89,7 +91,19 @@ func (r *Replica) scanFeed(ctx context.Context, request *shardpb.WatchRequest, r
 		}
 		defer r.feedScans.Release(tenant, 1)
 	}
-	transactions, err := r.store.ReadFeed(ctx, result.Sequence)
+	readFeed := r.store.ReadFeed
+	if !r.store.IsFeedInMemory(result.Sequence) {
+		if err := r.writtenFeedScans.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer r.writtenFeedScans.Release(1)
+		if key, isIndexed := findWatchKey(request); isIndexed && result.TaskOffset == 0 {
+			readFeed = func(ctx context.Context, after uint64) ([]*ledgerpb.Transaction, error) {
+				return r.feedIndex.readTransactions(ctx, r.store, key, after)
+			}
+		}
+	}
+	transactions, err := readFeed(ctx, result.Sequence)
 	if err != nil {
 		return err
 	}

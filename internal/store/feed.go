@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 
@@ -90,8 +91,8 @@ func (r *recentCommits) trim(writtenSequence uint64, specSizes map[uint64]int) {
 // that one has not been appended. A reader has its own cursor, so a slow one
 // delays nothing; its cursor expires instead. A task may lack its spec until RestoreSpec.
 func (s *Store) ReadFeed(ctx context.Context, after uint64) ([]*ledgerpb.Transaction, error) {
-	var transactions []*ledgerpb.Transaction
 	if commits, isRecent := s.listRecentCommits(after); isRecent {
+		var transactions []*ledgerpb.Transaction
 		for _, commit := range commits {
 			changeCount := uint64(len(commit.changes))
 			for _, change := range commit.changes[changeCount-min(changeCount, commit.lastSequence-after):] {
@@ -100,6 +101,18 @@ func (s *Store) ReadFeed(ctx context.Context, after uint64) ([]*ledgerpb.Transac
 		}
 		return transactions, nil
 	}
+	return s.ReadWrittenFeed(ctx, after, math.MaxUint64)
+}
+
+// IsFeedInMemory reports whether ReadFeed would decode nothing.
+func (s *Store) IsFeedInMemory(after uint64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return after >= s.recent.floor
+}
+
+// ReadWrittenFeed is ReadFeed for a cursor that is not in memory. It ends at the latest with the log entry that has sequence last.
+func (s *Store) ReadWrittenFeed(ctx context.Context, after, last uint64) (transactions []*ledgerpb.Transaction, _ error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -119,7 +132,7 @@ func (s *Store) ReadFeed(ctx context.Context, after uint64) ([]*ledgerpb.Transac
 			}
 		}
 		byteCount += len(value)
-		return byteCount < feedReadBytes, nil
+		return byteCount < feedReadBytes && batch.Transactions[len(batch.Transactions)-1].Sequence < last, nil
 	})
 	if err == nil && (len(transactions) == 0 || transactions[0].Sequence != after+1) {
 		return nil, errExpired
