@@ -287,7 +287,7 @@ func (s *session) fillRequest(request *agentpb.SessionRequest, state *streamStat
 		c.mutex.Lock()
 		request.Registrations = append(request.Registrations, &ledgerpb.Registration{
 			Cell: c.name, Platform: c.platform, Agent: s.agent.registeredRecord.Load(), Retained: c.core.ListRetained(), ScheduleSequence: c.core.GetScheduleSequence(),
-			AwaitsSchedule: true, Points: c.core.ListSavedPoints(),
+			AwaitsSchedule: true, AnnouncesContactReport: c.core.AnnounceContactReport(), Points: c.core.ListSavedPoints(),
 		})
 		held := c.core.GetHeldSchedule()
 		c.mutex.Unlock()

@@ -10,12 +10,12 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 )
 
-// partnerReportDelay bounds the milliseconds from a cell's connection to the arrival of its claims.
-const partnerReportDelay = 500
+// Only the reports of its cells resolve a dispatch. The claim of a partner is decided at once, since the task's cell has
+// released the job. What that cell reports waits for the partner, because a disk that was rolled back or replaced knows of no handoff.
 
-// decideClaim adopts the instance that a cell has started under a granted epoch, if that continues the task's last
+// resolveDispatch adopts the instance that a cell has started under a granted epoch, if that continues the task's last
 // version. Otherwise, or if the cell has lost that instance, the task restarts from the newest point that is valid.
-func (p *Planner) decideClaim(now int64, cellName string, report *ledgerpb.ClaimReport) *ledgerpb.Result {
+func (p *Planner) resolveDispatch(now int64, cellName string, report *ledgerpb.ClaimReport) *ledgerpb.Result {
 	claim := report.GetClaim()
 	old := p.state.Task(claim.GetDispatched().GetTaskId())
 	if report.IsLost && ledger.IsStarted(old) && old.Cell == cellName && old.Epoch == claim.Epoch {
@@ -29,8 +29,13 @@ func (p *Planner) decideClaim(now int64, cellName string, report *ledgerpb.Claim
 	if cell := p.state.Cell(cellName); cell == nil || cell.Record.Liveness == ledgerpb.Liveness_LIVENESS_LOST {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_CONFLICT, "cell %q is lost and must register again", cellName)
 	}
-	if cellName == old.Cell && p.awaitsPartner(now, old) {
+	if cellName == old.Cell && p.liveness.AwaitsReport(now, old.Dispatch.Partner) {
+		p.liveness.AwaitPartner(now, old)
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_CONFLICT, "the partner %q of task %d has yet to report", old.Dispatch.Partner, old.Id)
+	}
+	if isRelease && claim.ResumePoint == nil {
+		task := p.liveness.RestartLostInstance(now, old, p.state.Cell(cellName).Record.Agent)
+		return p.committer.CommitResult(p.committer.NewTransaction(now, task), commit.EmptyResult)
 	}
 	task := lifecycle.CopyTask(old)
 	transaction := p.committer.NewTransaction(now, task)
@@ -49,13 +54,14 @@ func (p *Planner) decideClaim(now int64, cellName string, report *ledgerpb.Claim
 	return result
 }
 
-// awaitsPartner reports whether the task's partner may yet claim its job. The task's own cell cannot tell, since its disk may have been rolled back.
-func (p *Planner) awaitsPartner(now int64, task *ledgerpb.Task) bool {
-	partner := p.fleet.cells.Get(task.Dispatch.Partner)
-	if partner == nil || partner.Record.Liveness == ledgerpb.Liveness_LIVENESS_LOST {
-		return false
-	}
-	return partner.Record.Liveness != ledgerpb.Liveness_LIVENESS_CONNECTED || now < max(p.leaderSince, partner.connectedAt)+partnerReportDelay
+// hasReported reports whether the named cell is connected, and has told this leader what it has done out of contact.
+func (p *Planner) hasReported(now int64, cellName string) bool {
+	return lifecycle.IsConnected(p.state, cellName) && p.liveness.HasReported(now, cellName)
+}
+
+// HasNotBegun reports whether the task is dispatched, and its cell has shown that backfill has not started its job.
+func (p *Planner) HasNotBegun(now int64, task *ledgerpb.Task) bool {
+	return ledger.AwaitsStart(task, now) && p.hasReported(now, task.Cell)
 }
 
 // mayAdopt reports whether the claimed job of task has ended, or else has its footprint on the named cell and the time to finish.

@@ -92,7 +92,9 @@ func (p *Planner) dispatchCellTasks(now int64, cell *cellEntry) {
 			task := lifecycle.CopyTask(old)
 			task.Dispatch = &ledgerpb.Dispatch{Epoch: task.Epoch, Start: min(now, task.StartedAt)}
 			_ = p.committer.CommitTasks(now, task)
-		case old.Phase == ledger.PhaseActive && !p.hasUsablePartner(old):
+		case ledger.GetPartner(old) != "":
+			p.ReplacePartner(now, old.Id)
+		case old.Phase == ledger.PhaseActive:
 			task := lifecycle.CopyTask(old)
 			if transaction := p.committer.NewTransaction(now, task); p.assignPartner(transaction, task) {
 				_ = p.committer.Commit(transaction)
@@ -116,7 +118,7 @@ func (p *Planner) dispatchCellTasks(now int64, cell *cellEntry) {
 // No placement covers an overrun, so one with a lease stays.
 func (p *Planner) recallDispatch(now int64, old *ledgerpb.Task) bool {
 	hasLease := old.Lease != nil && lifecycle.GetReservationEnd(old) > now
-	return ledger.AwaitsStart(old, now) && !hasLease && p.committer.CommitTasks(now, p.Requeue(now, old, umbrav1.ReasonCode_REASON_CODE_REBALANCED)) == nil
+	return p.HasNotBegun(now, old) && !hasLease && p.committer.CommitTasks(now, p.Requeue(now, old, umbrav1.ReasonCode_REASON_CODE_REBALANCED)) == nil
 }
 
 // canDispatch reports whether a window of the task that begins at start on the cell gets its instance now. That needs its footprint and its quota at once.

@@ -118,7 +118,7 @@ func (p *Planner) followProducers(transaction *ledgerpb.Transaction) {
 			continue
 		}
 		isLate := ledger.IsStarted(task) && !ledger.HasJobExited(task) && lifecycle.ComputeUncoveredWork(task) > 0
-		if ledger.IsBlocked(task) && !ledger.IsFinished(task) && (task.Epoch != old.Epoch || isLate && p.mayRecallStage(now, old)) {
+		if ledger.IsBlocked(task) && !ledger.IsFinished(task) && (task.Epoch != old.Epoch || isLate && p.HasNotBegun(now, old)) {
 			recallStage(now, old, task)
 		}
 		for _, id := range p.stages[task.Id] {
@@ -126,7 +126,7 @@ func (p *Planner) followProducers(transaction *ledgerpb.Transaction) {
 			isListed := slices.ContainsFunc(ledger.GetProducers(oldStage), func(producer *ledgerpb.Producer) bool {
 				return producer.TaskId == task.Id && producer.Epoch == task.Epoch
 			})
-			isOvertaken := !ledger.HasJobExited(task) && (isLate || lifecycle.GetReservationEnd(task) > oldStage.Dispatch.Start) && p.mayRecallStage(now, oldStage)
+			isOvertaken := !ledger.HasJobExited(task) && (isLate || lifecycle.GetReservationEnd(task) > oldStage.Dispatch.Start) && p.HasNotBegun(now, oldStage)
 			if ledger.IsStarted(task) && isListed && !isOvertaken {
 				continue
 			}
@@ -163,11 +163,6 @@ func endsProducer(transaction *ledgerpb.Transaction, stage *ledgerpb.Task) bool 
 			return task.Id == producer.TaskId && (task.Epoch != producer.Epoch || !ledger.IsStarted(task))
 		})
 	})
-}
-
-// mayRecallStage reports whether the job of a dispatched stage is known not to have begun.
-func (p *Planner) mayRecallStage(now int64, stage *ledgerpb.Task) bool {
-	return ledger.AwaitsStart(stage, now) && lifecycle.IsConnected(p.state, stage.Cell)
 }
 
 // includeTask returns the transaction's next revision of old, which it adds if necessary.

@@ -315,7 +315,9 @@ func (p *Planner) executeReport(now int64, report *ledgerpb.Report) *ledgerpb.Re
 	case *ledgerpb.Report_MissingResult:
 		return p.liveness.RecordMissingResult(now, report.Cell, kind.MissingResult)
 	case *ledgerpb.Report_Claim:
-		return p.decideClaim(now, report.Cell, kind.Claim)
+		return p.resolveDispatch(now, report.Cell, kind.Claim)
+	case *ledgerpb.Report_Contact:
+		return p.recordContact(now, report.Cell, kind.Contact)
 	case *ledgerpb.Report_Exit:
 		return p.recordExit(now, report.Cell, kind.Exit)
 	case *ledgerpb.Report_Checkpoint:

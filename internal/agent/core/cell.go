@@ -86,6 +86,7 @@ type Cell struct {
 	lending       lending
 	stored        storedSchedule
 	handoffs      handoffs
+	contact       contactReport
 	sensor        sensorStatus
 	recordedAgent *ledgerpb.Agent
 	disk          diskWatchdog
@@ -188,6 +189,7 @@ func (c *Cell) clearSchedule() {
 	c.isSynchronized, c.hasSchedule = true, true
 	c.stored.isRestored, c.stored.isCurrent = false, false
 	clear(c.reporters)
+	c.beginContactReport()
 	for _, j := range c.jobs.all {
 		c.forgetLostInstance(j)
 		j.handoff, j.report, j.unpacking.reportAt = nil, pendingReport{}, 0
@@ -257,6 +259,7 @@ func (c *Cell) CompleteOperation(now int64, operation *Operation, result Result)
 // Advance acts on the inputs since the previous call, and on the passage of time.
 func (c *Cell) Advance(now int64) {
 	c.now = max(c.now, now)
+	contactAt := c.sendContactReport()
 	c.advanceObjects()
 	handoffAt := c.beginHandoffs()
 	for index, wakeAt := range c.jobs.wakeTimes {
@@ -276,7 +279,7 @@ func (c *Cell) Advance(now int64) {
 	clear(c.visitedJobs)
 	c.visitedJobs = c.visitedJobs[:0]
 	c.advanceObjects()
-	wakeAt := min(backfillAt, handoffAt, c.storeSchedule(), c.store.scrubAt, c.store.retryAt, c.budget.wakeAt, c.advanceInventory(), c.reportSensorStatus(), c.watchDisk())
+	wakeAt := min(backfillAt, handoffAt, contactAt, c.storeSchedule(), c.store.scrubAt, c.store.retryAt, c.budget.wakeAt, c.advanceInventory(), c.reportSensorStatus(), c.watchDisk())
 	for _, jobWakeAt := range c.jobs.wakeTimes {
 		wakeAt = min(wakeAt, jobWakeAt)
 	}

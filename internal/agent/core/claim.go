@@ -43,6 +43,10 @@ func (c *Cell) HasClaim(taskID uint64) bool {
 
 func (c *Cell) setRecord(j *job, record *ledgerpb.Task) {
 	j.record = record
+	if j.claim == nil && ledger.GetDispatch(record).GetAwaitsPartner() && record.Cell == c.config.Name {
+		// An earlier process has lost the instance. The release needs no record, since the ledger has one.
+		j.claim = &claim{Claim: &ledgerpb.Claim{Dispatched: &ledgerpb.Instance{TaskId: j.id, Epoch: record.Epoch}}, isSaved: true}
+	}
 	c.deriveTask(j)
 }
 
@@ -86,11 +90,10 @@ func (c *Cell) chooseBaseSequence(j *job, content *ledgerpb.Content) uint64 {
 // advanceClaim takes the next step of the job's claim. It returns false if the job has nothing else to do until the claim is decided.
 func (c *Cell) advanceClaim(j *job) bool {
 	cl, record := j.claim, j.record
-	isLost := !cl.mayRun && j.phase != phaseExited
 	hasClaimedEpoch := record != nil && record.Cell == c.config.Name && record.Epoch == cl.Epoch
 	isObsolete := record.GetEpoch() > cl.Dispatched.Epoch || record == nil && cl.mayRun && cl.offered == nil
 	switch {
-	case c.isSynchronized && hasClaimedEpoch && !isLost:
+	case c.isSynchronized && hasClaimedEpoch && !j.isClaimLost():
 		c.completeAdoption(j)
 		return true
 	case c.isSynchronized && !hasClaimedEpoch && (cl.isDecided || isObsolete):
@@ -108,20 +111,26 @@ func (c *Cell) advanceClaim(j *job) bool {
 	case cl.Epoch == 0:
 		c.advanceRelease(j)
 	}
-	if c.isSynchronized && c.isDue(j, cl.reportAt) {
-		var lastPoint *ledgerpb.CheckpointReport
-		if isLost {
-			lastPoint = j.findSavedPoint(cl.Epoch)
-		}
-		report := &ledgerpb.ClaimReport{
-			Claim: cl.Claim, WorkDone: max(j.workDone, j.exit.GetWorkDone(), lastPoint.GetCheckpoint().GetWorkDone(), cl.ResumePoint.GetCheckpoint().GetWorkDone()),
-			HasJobEnded: j.phase == phaseExited && !j.isLive() || j.hasEnded, IsLost: isLost, LastPoint: lastPoint,
-		}
+	if c.isSynchronized && !c.contact.isPending && c.isDue(j, cl.reportAt) {
 		delete(c.reporters, cl.reportNumber)
-		cl.reportNumber, cl.reportAt = c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_Claim{Claim: report}}), Never
+		cl.reportNumber, cl.reportAt = c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_Claim{Claim: j.describeClaim()}}), Never
 		c.reporters[cl.reportNumber] = j
 	}
 	return cl.mayRun
+}
+
+// isClaimLost reports whether the job has a claim without an instance, and will not start one.
+func (j *job) isClaimLost() bool { return !j.claim.mayRun && j.phase != phaseExited }
+
+// describeClaim returns the report of the job's claim.
+func (j *job) describeClaim() *ledgerpb.ClaimReport {
+	cl := j.claim
+	report := &ledgerpb.ClaimReport{Claim: cl.Claim, HasJobEnded: j.phase == phaseExited && !j.isLive() || j.hasEnded, IsLost: j.isClaimLost()}
+	if !j.holdsSuccess() {
+		report.LastPoint = j.findSavedPoint(cl.Epoch)
+	}
+	report.WorkDone = max(j.workDone, j.exit.GetWorkDone(), report.LastPoint.GetCheckpoint().GetWorkDone(), cl.ResumePoint.GetCheckpoint().GetWorkDone())
+	return report
 }
 
 // lacksObjectForResult reports whether the job's result has yet to be stored, and the schedule no longer has its object.

@@ -78,7 +78,7 @@ func (m *move) isPastGracePeriod() bool { return m == nil || m.state != moveInGr
 // mayHandOff reports whether the job has a partner, and either runs or has neither begun nor any state.
 // The ledger may have committed a move that was reported.
 func (c *Cell) mayHandOff(j *job) bool {
-	if j.claim != nil || !c.isOwner(j) || ledger.GetPartner(j.task) == "" || j.task.Phase != ledger.PhaseActive && j.task.Phase != ledger.PhaseSaving {
+	if j.claim != nil || !c.isOwner(j) || !hasPartner(j.task) || j.task.Phase != ledger.PhaseActive && j.task.Phase != ledger.PhaseSaving {
 		return false
 	}
 	if j.phase == phaseAbsent {
@@ -108,7 +108,12 @@ func (c *Cell) isRestartLate(j *job, savedWork int64) bool {
 // mayOfferResult reports whether the job has succeeded, and its partner has yet to learn of that.
 func (c *Cell) mayOfferResult(j *job) bool {
 	return j.phase == phaseExited && j.holdsSuccess() && j.commit.isCaptured && j.operation == nil && !j.isResultOffered &&
-		j.claim == nil && c.isCurrent(j) && ledger.GetPartner(j.task) != ""
+		j.claim == nil && c.isCurrent(j) && hasPartner(j.task)
+}
+
+// hasPartner reports whether the task's dispatch names a partner that the ledger has not revoked.
+func hasPartner(task *ledgerpb.Task) bool {
+	return ledger.GetPartner(task) != "" && task.Dispatch.PartnerRevokedAt == 0
 }
 
 // offerResult offers the job's result once its partner has verified that. It needs no release, since the job runs

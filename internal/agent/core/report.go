@@ -46,6 +46,10 @@ func (c *Cell) ApplyResult(now int64, number uint64) bool {
 
 // completeReport ends the pendingReport with the given number, and reports whether there is one.
 func (c *Cell) completeReport(number uint64, refusal ledgerpb.Refusal) bool {
+	if c.contact.isPending && number == c.contact.number {
+		c.completeContactReport(refusal)
+		return true
+	}
 	j := c.reporters[number]
 	if j == nil {
 		return false

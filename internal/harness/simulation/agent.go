@@ -148,7 +148,7 @@ func (a *agent) openSession(target, relay *server) {
 	a.roundTrip.AddSample(c.links.ground.RoundTrip.Milliseconds()) // as TCP's handshake shows
 	heldRecords := []*agentpb.HeldRecords{{Cell: c.name, Digests: s.held.ListDigests()}}
 	a.sendRequest(&agentpb.SessionRequest{Shard: uint32(c.shard.id), HeldRecords: heldRecords, Registrations: []*ledgerpb.Registration{{
-		AwaitsSchedule: true, Points: a.core.ListSavedPoints(),
+		AwaitsSchedule: true, AnnouncesContactReport: a.core.AnnounceContactReport(), Points: a.core.ListSavedPoints(),
 		Cell: c.name, Platform: c.platform, Retained: a.core.ListRetained(), ScheduleSequence: a.core.GetScheduleSequence(),
 		Agent: addCapabilities(c.name, &ledgerpb.Agent{Address: c.name, DiskId: c.disk.id, BootId: a.bootID, StorageBytes: 1 << 40, MemoryBytes: memoryBytes, IsGround: c.isGround()}),
 	}}})

@@ -39,9 +39,11 @@ type Registration struct {
 	// The cell gets no new work until a heartbeat acknowledges its schedule.
 	AwaitsSchedule bool `protobuf:"varint,280,opt,name=awaits_schedule,json=awaitsSchedule,proto3" json:"awaits_schedule,omitempty"`
 	// After a restart, the last recovery point of each lost instance that the ledger may not know.
-	Points        []*CheckpointReport `protobuf:"bytes,420,rep,name=points,proto3" json:"points,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Points []*CheckpointReport `protobuf:"bytes,420,rep,name=points,proto3" json:"points,omitempty"`
+	// A ContactReport follows the schedule. Until then, the planner infers nothing about the cell's jobs.
+	AnnouncesContactReport bool `protobuf:"varint,620,opt,name=announces_contact_report,json=announcesContactReport,proto3" json:"announces_contact_report,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Registration) Reset() {
@@ -123,6 +125,85 @@ func (x *Registration) GetPoints() []*CheckpointReport {
 	return nil
 }
 
+func (x *Registration) GetAnnouncesContactReport() bool {
+	if x != nil {
+		return x.AnnouncesContactReport
+	}
+	return false
+}
+
+// ContactReport lists what a cell has done without a session, as far as its first schedule does not show it.
+type ContactReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The dispatched jobs that backfill has started before Dispatch.start.
+	Started []*ProgressReport `protobuf:"bytes,1,rep,name=started,proto3" json:"started,omitempty"`
+	// The current instances whose jobs have ended, and the fenced ones whose jobs have succeeded.
+	Ended  []*Instance    `protobuf:"bytes,2,rep,name=ended,proto3" json:"ended,omitempty"`
+	Claims []*ClaimReport `protobuf:"bytes,3,rep,name=claims,proto3" json:"claims,omitempty"`
+	// The last points of the instances that are fenced.
+	Points        []*CheckpointReport `protobuf:"bytes,4,rep,name=points,proto3" json:"points,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ContactReport) Reset() {
+	*x = ContactReport{}
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ContactReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ContactReport) ProtoMessage() {}
+
+func (x *ContactReport) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ContactReport.ProtoReflect.Descriptor instead.
+func (*ContactReport) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ContactReport) GetStarted() []*ProgressReport {
+	if x != nil {
+		return x.Started
+	}
+	return nil
+}
+
+func (x *ContactReport) GetEnded() []*Instance {
+	if x != nil {
+		return x.Ended
+	}
+	return nil
+}
+
+func (x *ContactReport) GetClaims() []*ClaimReport {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
+func (x *ContactReport) GetPoints() []*CheckpointReport {
+	if x != nil {
+		return x.Points
+	}
+	return nil
+}
+
 // Instance identifies one execution of a task.
 type Instance struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -134,7 +215,7 @@ type Instance struct {
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[1]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -146,7 +227,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[1]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -159,7 +240,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{1}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Instance) GetTaskId() uint64 {
@@ -203,6 +284,7 @@ type Report struct {
 	//	*Report_MissingResult
 	//	*Report_Stop
 	//	*Report_Claim
+	//	*Report_Contact
 	Kind          isReport_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -210,7 +292,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[2]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -222,7 +304,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[2]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -235,7 +317,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{2}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Report) GetCell() string {
@@ -432,6 +514,15 @@ func (x *Report) GetClaim() *ClaimReport {
 	return nil
 }
 
+func (x *Report) GetContact() *ContactReport {
+	if x != nil {
+		if x, ok := x.Kind.(*Report_Contact); ok {
+			return x.Contact
+		}
+	}
+	return nil
+}
+
 type isReport_Kind interface {
 	isReport_Kind()
 }
@@ -516,6 +607,10 @@ type Report_Claim struct {
 	Claim *ClaimReport `protobuf:"bytes,420,opt,name=claim,proto3,oneof"`
 }
 
+type Report_Contact struct {
+	Contact *ContactReport `protobuf:"bytes,620,opt,name=contact,proto3,oneof"`
+}
+
 func (*Report_Progress) isReport_Kind() {}
 
 func (*Report_Checkpoint) isReport_Kind() {}
@@ -556,6 +651,8 @@ func (*Report_Stop) isReport_Kind() {}
 
 func (*Report_Claim) isReport_Kind() {}
 
+func (*Report_Contact) isReport_Kind() {}
+
 // Claim states that a dispatched instance has ended out of contact, and what has become of its job.
 type Claim struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -563,6 +660,7 @@ type Claim struct {
 	// The granted epoch under which this cell continues the job, or 0 if it has released the job to its partner.
 	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The version from which the job continues. It has no checkpoint if the job starts from nothing.
+	// It is nil in the release that answers Dispatch.awaits_partner for an instance that the cell has lost.
 	ResumePoint *CheckpointReport `protobuf:"bytes,3,opt,name=resume_point,json=resumePoint,proto3" json:"resume_point,omitempty"`
 	// The job had succeeded on the task's cell, so the partner only stores its result again. resume_point is then nil.
 	HasResult     bool `protobuf:"varint,4,opt,name=has_result,json=hasResult,proto3" json:"has_result,omitempty"`
@@ -572,7 +670,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[3]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +682,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[3]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +695,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{3}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Claim) GetDispatched() *Instance {
@@ -636,7 +734,7 @@ type ClaimReport struct {
 	HasJobEnded bool                   `protobuf:"varint,3,opt,name=has_job_ended,json=hasJobEnded,proto3" json:"has_job_ended,omitempty"`
 	// The cell has no instance: it has released the job, or was reset after the claim.
 	IsLost bool `protobuf:"varint,4,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
-	// With is_lost, the last recovery point of the granted epoch, or nil.
+	// The last recovery point of the granted epoch, or nil.
 	LastPoint     *CheckpointReport `protobuf:"bytes,5,opt,name=last_point,json=lastPoint,proto3" json:"last_point,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -644,7 +742,7 @@ type ClaimReport struct {
 
 func (x *ClaimReport) Reset() {
 	*x = ClaimReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[4]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +754,7 @@ func (x *ClaimReport) String() string {
 func (*ClaimReport) ProtoMessage() {}
 
 func (x *ClaimReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[4]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +767,7 @@ func (x *ClaimReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimReport.ProtoReflect.Descriptor instead.
 func (*ClaimReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{4}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ClaimReport) GetClaim() *Claim {
@@ -720,7 +818,7 @@ type HandoffOffer struct {
 
 func (x *HandoffOffer) Reset() {
 	*x = HandoffOffer{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[5]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +830,7 @@ func (x *HandoffOffer) String() string {
 func (*HandoffOffer) ProtoMessage() {}
 
 func (x *HandoffOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[5]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +843,7 @@ func (x *HandoffOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandoffOffer.ProtoReflect.Descriptor instead.
 func (*HandoffOffer) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{5}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HandoffOffer) GetTask() *Task {
@@ -779,7 +877,7 @@ type JobEndReport struct {
 
 func (x *JobEndReport) Reset() {
 	*x = JobEndReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[6]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +889,7 @@ func (x *JobEndReport) String() string {
 func (*JobEndReport) ProtoMessage() {}
 
 func (x *JobEndReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[6]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +902,7 @@ func (x *JobEndReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobEndReport.ProtoReflect.Descriptor instead.
 func (*JobEndReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{6}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *JobEndReport) GetInstance() *Instance {
@@ -824,7 +922,7 @@ type StopReport struct {
 
 func (x *StopReport) Reset() {
 	*x = StopReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[7]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +934,7 @@ func (x *StopReport) String() string {
 func (*StopReport) ProtoMessage() {}
 
 func (x *StopReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[7]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +947,7 @@ func (x *StopReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopReport.ProtoReflect.Descriptor instead.
 func (*StopReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{7}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StopReport) GetInstance() *Instance {
@@ -870,7 +968,7 @@ type PreparationReport struct {
 
 func (x *PreparationReport) Reset() {
 	*x = PreparationReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +980,7 @@ func (x *PreparationReport) String() string {
 func (*PreparationReport) ProtoMessage() {}
 
 func (x *PreparationReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +993,7 @@ func (x *PreparationReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparationReport.ProtoReflect.Descriptor instead.
 func (*PreparationReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{8}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PreparationReport) GetInstance() *Instance {
@@ -923,7 +1021,7 @@ type RestoreWaitReport struct {
 
 func (x *RestoreWaitReport) Reset() {
 	*x = RestoreWaitReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1033,7 @@ func (x *RestoreWaitReport) String() string {
 func (*RestoreWaitReport) ProtoMessage() {}
 
 func (x *RestoreWaitReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1046,7 @@ func (x *RestoreWaitReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreWaitReport.ProtoReflect.Descriptor instead.
 func (*RestoreWaitReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{9}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RestoreWaitReport) GetInstance() *Instance {
@@ -969,7 +1067,7 @@ type DiskReport struct {
 
 func (x *DiskReport) Reset() {
 	*x = DiskReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1079,7 @@ func (x *DiskReport) String() string {
 func (*DiskReport) ProtoMessage() {}
 
 func (x *DiskReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1092,7 @@ func (x *DiskReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskReport.ProtoReflect.Descriptor instead.
 func (*DiskReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{10}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DiskReport) GetFault() string {
@@ -1017,7 +1115,7 @@ type UnpackingReport struct {
 
 func (x *UnpackingReport) Reset() {
 	*x = UnpackingReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1127,7 @@ func (x *UnpackingReport) String() string {
 func (*UnpackingReport) ProtoMessage() {}
 
 func (x *UnpackingReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1140,7 @@ func (x *UnpackingReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpackingReport.ProtoReflect.Descriptor instead.
 func (*UnpackingReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{11}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UnpackingReport) GetInstance() *Instance {
@@ -1070,7 +1168,7 @@ type StateSizeReport struct {
 
 func (x *StateSizeReport) Reset() {
 	*x = StateSizeReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1180,7 @@ func (x *StateSizeReport) String() string {
 func (*StateSizeReport) ProtoMessage() {}
 
 func (x *StateSizeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1193,7 @@ func (x *StateSizeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateSizeReport.ProtoReflect.Descriptor instead.
 func (*StateSizeReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{12}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StateSizeReport) GetInstance() *Instance {
@@ -1123,7 +1221,7 @@ type OverheadReport struct {
 
 func (x *OverheadReport) Reset() {
 	*x = OverheadReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1233,7 @@ func (x *OverheadReport) String() string {
 func (*OverheadReport) ProtoMessage() {}
 
 func (x *OverheadReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1246,7 @@ func (x *OverheadReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverheadReport.ProtoReflect.Descriptor instead.
 func (*OverheadReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{13}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OverheadReport) GetPower() int64 {
@@ -1175,7 +1273,7 @@ type SensorReport struct {
 
 func (x *SensorReport) Reset() {
 	*x = SensorReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1285,7 @@ func (x *SensorReport) String() string {
 func (*SensorReport) ProtoMessage() {}
 
 func (x *SensorReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1298,7 @@ func (x *SensorReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SensorReport.ProtoReflect.Descriptor instead.
 func (*SensorReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{14}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SensorReport) GetLost() bool {
@@ -1224,7 +1322,7 @@ type ProgressReport struct {
 
 func (x *ProgressReport) Reset() {
 	*x = ProgressReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1334,7 @@ func (x *ProgressReport) String() string {
 func (*ProgressReport) ProtoMessage() {}
 
 func (x *ProgressReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1347,7 @@ func (x *ProgressReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressReport.ProtoReflect.Descriptor instead.
 func (*ProgressReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{15}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ProgressReport) GetInstance() *Instance {
@@ -1285,7 +1383,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[16]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1395,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[16]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1408,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{16}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Receipt) GetCell() string {
@@ -1352,7 +1450,7 @@ type CheckpointReport struct {
 
 func (x *CheckpointReport) Reset() {
 	*x = CheckpointReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1364,7 +1462,7 @@ func (x *CheckpointReport) String() string {
 func (*CheckpointReport) ProtoMessage() {}
 
 func (x *CheckpointReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1377,7 +1475,7 @@ func (x *CheckpointReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointReport.ProtoReflect.Descriptor instead.
 func (*CheckpointReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{17}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CheckpointReport) GetInstance() *Instance {
@@ -1477,7 +1575,7 @@ type ExitReport struct {
 
 func (x *ExitReport) Reset() {
 	*x = ExitReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1587,7 @@ func (x *ExitReport) String() string {
 func (*ExitReport) ProtoMessage() {}
 
 func (x *ExitReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1600,7 @@ func (x *ExitReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExitReport.ProtoReflect.Descriptor instead.
 func (*ExitReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{18}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ExitReport) GetInstance() *Instance {
@@ -1642,7 +1740,7 @@ type MoveProgressReport struct {
 
 func (x *MoveProgressReport) Reset() {
 	*x = MoveProgressReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1752,7 @@ func (x *MoveProgressReport) String() string {
 func (*MoveProgressReport) ProtoMessage() {}
 
 func (x *MoveProgressReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1765,7 @@ func (x *MoveProgressReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveProgressReport.ProtoReflect.Descriptor instead.
 func (*MoveProgressReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{19}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MoveProgressReport) GetInstance() *Instance {
@@ -1700,7 +1798,7 @@ type MoveFailureReport struct {
 
 func (x *MoveFailureReport) Reset() {
 	*x = MoveFailureReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1712,7 +1810,7 @@ func (x *MoveFailureReport) String() string {
 func (*MoveFailureReport) ProtoMessage() {}
 
 func (x *MoveFailureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1725,7 +1823,7 @@ func (x *MoveFailureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveFailureReport.ProtoReflect.Descriptor instead.
 func (*MoveFailureReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{20}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MoveFailureReport) GetInstance() *Instance {
@@ -1771,7 +1869,7 @@ type CopyReport struct {
 
 func (x *CopyReport) Reset() {
 	*x = CopyReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[21]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +1881,7 @@ func (x *CopyReport) String() string {
 func (*CopyReport) ProtoMessage() {}
 
 func (x *CopyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[21]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +1894,7 @@ func (x *CopyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyReport.ProtoReflect.Descriptor instead.
 func (*CopyReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{21}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CopyReport) GetObjectId() uint64 {
@@ -1847,7 +1945,7 @@ type ReplicaFailureReport struct {
 
 func (x *ReplicaFailureReport) Reset() {
 	*x = ReplicaFailureReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[22]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1859,7 +1957,7 @@ func (x *ReplicaFailureReport) String() string {
 func (*ReplicaFailureReport) ProtoMessage() {}
 
 func (x *ReplicaFailureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[22]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1872,7 +1970,7 @@ func (x *ReplicaFailureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaFailureReport.ProtoReflect.Descriptor instead.
 func (*ReplicaFailureReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{22}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReplicaFailureReport) GetObjectId() uint64 {
@@ -1913,7 +2011,7 @@ type InventoryReport struct {
 
 func (x *InventoryReport) Reset() {
 	*x = InventoryReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[23]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1925,7 +2023,7 @@ func (x *InventoryReport) String() string {
 func (*InventoryReport) ProtoMessage() {}
 
 func (x *InventoryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[23]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1938,7 +2036,7 @@ func (x *InventoryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryReport.ProtoReflect.Descriptor instead.
 func (*InventoryReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{23}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *InventoryReport) GetVersions() []*StoredVersion {
@@ -2009,7 +2107,7 @@ type DiscardedInstance struct {
 
 func (x *DiscardedInstance) Reset() {
 	*x = DiscardedInstance{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[24]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2021,7 +2119,7 @@ func (x *DiscardedInstance) String() string {
 func (*DiscardedInstance) ProtoMessage() {}
 
 func (x *DiscardedInstance) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[24]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2034,7 +2132,7 @@ func (x *DiscardedInstance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardedInstance.ProtoReflect.Descriptor instead.
 func (*DiscardedInstance) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{24}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DiscardedInstance) GetTaskId() uint64 {
@@ -2088,7 +2186,7 @@ type TaskNotice struct {
 
 func (x *TaskNotice) Reset() {
 	*x = TaskNotice{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[25]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2100,7 +2198,7 @@ func (x *TaskNotice) String() string {
 func (*TaskNotice) ProtoMessage() {}
 
 func (x *TaskNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[25]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2113,7 +2211,7 @@ func (x *TaskNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskNotice.ProtoReflect.Descriptor instead.
 func (*TaskNotice) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{25}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TaskNotice) GetTaskId() uint64 {
@@ -2203,7 +2301,7 @@ type TaskNotices struct {
 
 func (x *TaskNotices) Reset() {
 	*x = TaskNotices{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[26]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2215,7 +2313,7 @@ func (x *TaskNotices) String() string {
 func (*TaskNotices) ProtoMessage() {}
 
 func (x *TaskNotices) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[26]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2228,7 +2326,7 @@ func (x *TaskNotices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskNotices.ProtoReflect.Descriptor instead.
 func (*TaskNotices) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{26}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TaskNotices) GetNotices() []*TaskNotice {
@@ -2264,7 +2362,7 @@ type StoredVersion struct {
 
 func (x *StoredVersion) Reset() {
 	*x = StoredVersion{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[27]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2276,7 +2374,7 @@ func (x *StoredVersion) String() string {
 func (*StoredVersion) ProtoMessage() {}
 
 func (x *StoredVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[27]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2289,7 +2387,7 @@ func (x *StoredVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredVersion.ProtoReflect.Descriptor instead.
 func (*StoredVersion) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{27}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StoredVersion) GetObjectId() uint64 {
@@ -2371,7 +2469,7 @@ type StoredExit struct {
 
 func (x *StoredExit) Reset() {
 	*x = StoredExit{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[28]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2383,7 +2481,7 @@ func (x *StoredExit) String() string {
 func (*StoredExit) ProtoMessage() {}
 
 func (x *StoredExit) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[28]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2396,7 +2494,7 @@ func (x *StoredExit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredExit.ProtoReflect.Descriptor instead.
 func (*StoredExit) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{28}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StoredExit) GetExitCode() int32 {
@@ -2446,7 +2544,7 @@ type ListedVersions struct {
 
 func (x *ListedVersions) Reset() {
 	*x = ListedVersions{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[29]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2458,7 +2556,7 @@ func (x *ListedVersions) String() string {
 func (*ListedVersions) ProtoMessage() {}
 
 func (x *ListedVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[29]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2471,7 +2569,7 @@ func (x *ListedVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedVersions.ProtoReflect.Descriptor instead.
 func (*ListedVersions) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{29}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListedVersions) GetVersions() []*ListedVersion {
@@ -2503,7 +2601,7 @@ type ListedVersion struct {
 
 func (x *ListedVersion) Reset() {
 	*x = ListedVersion{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[30]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2515,7 +2613,7 @@ func (x *ListedVersion) String() string {
 func (*ListedVersion) ProtoMessage() {}
 
 func (x *ListedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[30]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2528,7 +2626,7 @@ func (x *ListedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedVersion.ProtoReflect.Descriptor instead.
 func (*ListedVersion) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{30}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListedVersion) GetCheckpoint() *Checkpoint {
@@ -2577,7 +2675,7 @@ type DrawReport struct {
 
 func (x *DrawReport) Reset() {
 	*x = DrawReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[31]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2589,7 +2687,7 @@ func (x *DrawReport) String() string {
 func (*DrawReport) ProtoMessage() {}
 
 func (x *DrawReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[31]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2602,7 +2700,7 @@ func (x *DrawReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawReport.ProtoReflect.Descriptor instead.
 func (*DrawReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{31}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DrawReport) GetInstance() *Instance {
@@ -2623,7 +2721,7 @@ var File_ledger_ledgerpb_report_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1cledger/ledgerpb/report.proto\x12\fumbra.ledger\x1a%ledger/ledgerpb/fenced_instance.proto\x1a\x1cledger/ledgerpb/ledger.proto\"\xad\x02\n" +
+	"\x1cledger/ledgerpb/report.proto\x12\fumbra.ledger\x1a%ledger/ledgerpb/fenced_instance.proto\x1a\x1cledger/ledgerpb/ledger.proto\"\xe8\x02\n" +
 	"\fRegistration\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
 	"\bplatform\x18\x02 \x01(\tR\bplatform\x12)\n" +
@@ -2631,10 +2729,17 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\bretained\x18\x04 \x03(\v2\x16.umbra.ledger.InstanceR\bretained\x12+\n" +
 	"\x11schedule_sequence\x18\x14 \x01(\x04R\x10scheduleSequence\x12(\n" +
 	"\x0fawaits_schedule\x18\x98\x02 \x01(\bR\x0eawaitsSchedule\x127\n" +
-	"\x06points\x18\xa4\x03 \x03(\v2\x1e.umbra.ledger.CheckpointReportR\x06points\"9\n" +
+	"\x06points\x18\xa4\x03 \x03(\v2\x1e.umbra.ledger.CheckpointReportR\x06points\x129\n" +
+	"\x18announces_contact_report\x18\xec\x04 \x01(\bR\x16announcesContactReport\"\xe0\x01\n" +
+	"\rContactReport\x126\n" +
+	"\astarted\x18\x01 \x03(\v2\x1c.umbra.ledger.ProgressReportR\astarted\x12,\n" +
+	"\x05ended\x18\x02 \x03(\v2\x16.umbra.ledger.InstanceR\x05ended\x121\n" +
+	"\x06claims\x18\x03 \x03(\v2\x19.umbra.ledger.ClaimReportR\x06claims\x126\n" +
+	"\x06points\x18\x04 \x03(\v2\x1e.umbra.ledger.CheckpointReportR\x06points\"9\n" +
 	"\bInstance\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xe8\t\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xa2\n" +
+	"\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12:\n" +
 	"\bprogress\x18\x02 \x01(\v2\x1c.umbra.ledger.ProgressReportH\x00R\bprogress\x12@\n" +
@@ -2659,7 +2764,8 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\ajob_end\x18n \x01(\v2\x1a.umbra.ledger.JobEndReportH\x00R\x06jobEnd\x12K\n" +
 	"\x0emissing_result\x18\xac\x02 \x01(\v2!.umbra.ledger.MissingResultReportH\x00R\rmissingResult\x12.\n" +
 	"\x04stop\x18o \x01(\v2\x18.umbra.ledger.StopReportH\x00R\x04stop\x122\n" +
-	"\x05claim\x18\xa4\x03 \x01(\v2\x19.umbra.ledger.ClaimReportH\x00R\x05claimB\x06\n" +
+	"\x05claim\x18\xa4\x03 \x01(\v2\x19.umbra.ledger.ClaimReportH\x00R\x05claim\x128\n" +
+	"\acontact\x18\xec\x04 \x01(\v2\x1b.umbra.ledger.ContactReportH\x00R\acontactB\x06\n" +
 	"\x04kind\"\xb7\x01\n" +
 	"\x05Claim\x126\n" +
 	"\n" +
@@ -2846,131 +2952,137 @@ func file_ledger_ledgerpb_report_proto_rawDescGZIP() []byte {
 	return file_ledger_ledgerpb_report_proto_rawDescData
 }
 
-var file_ledger_ledgerpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_ledger_ledgerpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_ledger_ledgerpb_report_proto_goTypes = []any{
 	(*Registration)(nil),         // 0: umbra.ledger.Registration
-	(*Instance)(nil),             // 1: umbra.ledger.Instance
-	(*Report)(nil),               // 2: umbra.ledger.Report
-	(*Claim)(nil),                // 3: umbra.ledger.Claim
-	(*ClaimReport)(nil),          // 4: umbra.ledger.ClaimReport
-	(*HandoffOffer)(nil),         // 5: umbra.ledger.HandoffOffer
-	(*JobEndReport)(nil),         // 6: umbra.ledger.JobEndReport
-	(*StopReport)(nil),           // 7: umbra.ledger.StopReport
-	(*PreparationReport)(nil),    // 8: umbra.ledger.PreparationReport
-	(*RestoreWaitReport)(nil),    // 9: umbra.ledger.RestoreWaitReport
-	(*DiskReport)(nil),           // 10: umbra.ledger.DiskReport
-	(*UnpackingReport)(nil),      // 11: umbra.ledger.UnpackingReport
-	(*StateSizeReport)(nil),      // 12: umbra.ledger.StateSizeReport
-	(*OverheadReport)(nil),       // 13: umbra.ledger.OverheadReport
-	(*SensorReport)(nil),         // 14: umbra.ledger.SensorReport
-	(*ProgressReport)(nil),       // 15: umbra.ledger.ProgressReport
-	(*Receipt)(nil),              // 16: umbra.ledger.Receipt
-	(*CheckpointReport)(nil),     // 17: umbra.ledger.CheckpointReport
-	(*ExitReport)(nil),           // 18: umbra.ledger.ExitReport
-	(*MoveProgressReport)(nil),   // 19: umbra.ledger.MoveProgressReport
-	(*MoveFailureReport)(nil),    // 20: umbra.ledger.MoveFailureReport
-	(*CopyReport)(nil),           // 21: umbra.ledger.CopyReport
-	(*ReplicaFailureReport)(nil), // 22: umbra.ledger.ReplicaFailureReport
-	(*InventoryReport)(nil),      // 23: umbra.ledger.InventoryReport
-	(*DiscardedInstance)(nil),    // 24: umbra.ledger.DiscardedInstance
-	(*TaskNotice)(nil),           // 25: umbra.ledger.TaskNotice
-	(*TaskNotices)(nil),          // 26: umbra.ledger.TaskNotices
-	(*StoredVersion)(nil),        // 27: umbra.ledger.StoredVersion
-	(*StoredExit)(nil),           // 28: umbra.ledger.StoredExit
-	(*ListedVersions)(nil),       // 29: umbra.ledger.ListedVersions
-	(*ListedVersion)(nil),        // 30: umbra.ledger.ListedVersion
-	(*DrawReport)(nil),           // 31: umbra.ledger.DrawReport
-	(*Agent)(nil),                // 32: umbra.ledger.Agent
-	(*MissingResultReport)(nil),  // 33: umbra.ledger.MissingResultReport
-	(*Task)(nil),                 // 34: umbra.ledger.Task
-	(*Checkpoint)(nil),           // 35: umbra.ledger.Checkpoint
-	(*Usage)(nil),                // 36: umbra.ledger.Usage
-	(*EngineFault)(nil),          // 37: umbra.ledger.EngineFault
-	(*LimitStep)(nil),            // 38: umbra.ledger.LimitStep
-	(*Cell)(nil),                 // 39: umbra.ledger.Cell
-	(*UnsavedLogs)(nil),          // 40: umbra.ledger.UnsavedLogs
-	(*Amendment)(nil),            // 41: umbra.ledger.Amendment
-	(*Content)(nil),              // 42: umbra.ledger.Content
-	(*Decision)(nil),             // 43: umbra.ledger.Decision
-	(*Replica)(nil),              // 44: umbra.ledger.Replica
+	(*ContactReport)(nil),        // 1: umbra.ledger.ContactReport
+	(*Instance)(nil),             // 2: umbra.ledger.Instance
+	(*Report)(nil),               // 3: umbra.ledger.Report
+	(*Claim)(nil),                // 4: umbra.ledger.Claim
+	(*ClaimReport)(nil),          // 5: umbra.ledger.ClaimReport
+	(*HandoffOffer)(nil),         // 6: umbra.ledger.HandoffOffer
+	(*JobEndReport)(nil),         // 7: umbra.ledger.JobEndReport
+	(*StopReport)(nil),           // 8: umbra.ledger.StopReport
+	(*PreparationReport)(nil),    // 9: umbra.ledger.PreparationReport
+	(*RestoreWaitReport)(nil),    // 10: umbra.ledger.RestoreWaitReport
+	(*DiskReport)(nil),           // 11: umbra.ledger.DiskReport
+	(*UnpackingReport)(nil),      // 12: umbra.ledger.UnpackingReport
+	(*StateSizeReport)(nil),      // 13: umbra.ledger.StateSizeReport
+	(*OverheadReport)(nil),       // 14: umbra.ledger.OverheadReport
+	(*SensorReport)(nil),         // 15: umbra.ledger.SensorReport
+	(*ProgressReport)(nil),       // 16: umbra.ledger.ProgressReport
+	(*Receipt)(nil),              // 17: umbra.ledger.Receipt
+	(*CheckpointReport)(nil),     // 18: umbra.ledger.CheckpointReport
+	(*ExitReport)(nil),           // 19: umbra.ledger.ExitReport
+	(*MoveProgressReport)(nil),   // 20: umbra.ledger.MoveProgressReport
+	(*MoveFailureReport)(nil),    // 21: umbra.ledger.MoveFailureReport
+	(*CopyReport)(nil),           // 22: umbra.ledger.CopyReport
+	(*ReplicaFailureReport)(nil), // 23: umbra.ledger.ReplicaFailureReport
+	(*InventoryReport)(nil),      // 24: umbra.ledger.InventoryReport
+	(*DiscardedInstance)(nil),    // 25: umbra.ledger.DiscardedInstance
+	(*TaskNotice)(nil),           // 26: umbra.ledger.TaskNotice
+	(*TaskNotices)(nil),          // 27: umbra.ledger.TaskNotices
+	(*StoredVersion)(nil),        // 28: umbra.ledger.StoredVersion
+	(*StoredExit)(nil),           // 29: umbra.ledger.StoredExit
+	(*ListedVersions)(nil),       // 30: umbra.ledger.ListedVersions
+	(*ListedVersion)(nil),        // 31: umbra.ledger.ListedVersion
+	(*DrawReport)(nil),           // 32: umbra.ledger.DrawReport
+	(*Agent)(nil),                // 33: umbra.ledger.Agent
+	(*MissingResultReport)(nil),  // 34: umbra.ledger.MissingResultReport
+	(*Task)(nil),                 // 35: umbra.ledger.Task
+	(*Checkpoint)(nil),           // 36: umbra.ledger.Checkpoint
+	(*Usage)(nil),                // 37: umbra.ledger.Usage
+	(*EngineFault)(nil),          // 38: umbra.ledger.EngineFault
+	(*LimitStep)(nil),            // 39: umbra.ledger.LimitStep
+	(*Cell)(nil),                 // 40: umbra.ledger.Cell
+	(*UnsavedLogs)(nil),          // 41: umbra.ledger.UnsavedLogs
+	(*Amendment)(nil),            // 42: umbra.ledger.Amendment
+	(*Content)(nil),              // 43: umbra.ledger.Content
+	(*Decision)(nil),             // 44: umbra.ledger.Decision
+	(*Replica)(nil),              // 45: umbra.ledger.Replica
 }
 var file_ledger_ledgerpb_report_proto_depIdxs = []int32{
-	32, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
-	1,  // 1: umbra.ledger.Registration.retained:type_name -> umbra.ledger.Instance
-	17, // 2: umbra.ledger.Registration.points:type_name -> umbra.ledger.CheckpointReport
-	15, // 3: umbra.ledger.Report.progress:type_name -> umbra.ledger.ProgressReport
-	17, // 4: umbra.ledger.Report.checkpoint:type_name -> umbra.ledger.CheckpointReport
-	18, // 5: umbra.ledger.Report.exit:type_name -> umbra.ledger.ExitReport
-	20, // 6: umbra.ledger.Report.move_failure:type_name -> umbra.ledger.MoveFailureReport
-	21, // 7: umbra.ledger.Report.copy:type_name -> umbra.ledger.CopyReport
-	22, // 8: umbra.ledger.Report.replica_failure:type_name -> umbra.ledger.ReplicaFailureReport
-	23, // 9: umbra.ledger.Report.inventory:type_name -> umbra.ledger.InventoryReport
-	14, // 10: umbra.ledger.Report.sensor:type_name -> umbra.ledger.SensorReport
-	10, // 11: umbra.ledger.Report.disk:type_name -> umbra.ledger.DiskReport
-	11, // 12: umbra.ledger.Report.unpacking:type_name -> umbra.ledger.UnpackingReport
-	12, // 13: umbra.ledger.Report.state_size:type_name -> umbra.ledger.StateSizeReport
-	31, // 14: umbra.ledger.Report.draw:type_name -> umbra.ledger.DrawReport
-	13, // 15: umbra.ledger.Report.overhead:type_name -> umbra.ledger.OverheadReport
-	9,  // 16: umbra.ledger.Report.restore_wait:type_name -> umbra.ledger.RestoreWaitReport
-	8,  // 17: umbra.ledger.Report.preparation:type_name -> umbra.ledger.PreparationReport
-	19, // 18: umbra.ledger.Report.move_progress:type_name -> umbra.ledger.MoveProgressReport
-	6,  // 19: umbra.ledger.Report.job_end:type_name -> umbra.ledger.JobEndReport
-	33, // 20: umbra.ledger.Report.missing_result:type_name -> umbra.ledger.MissingResultReport
-	7,  // 21: umbra.ledger.Report.stop:type_name -> umbra.ledger.StopReport
-	4,  // 22: umbra.ledger.Report.claim:type_name -> umbra.ledger.ClaimReport
-	1,  // 23: umbra.ledger.Claim.dispatched:type_name -> umbra.ledger.Instance
-	17, // 24: umbra.ledger.Claim.resume_point:type_name -> umbra.ledger.CheckpointReport
-	3,  // 25: umbra.ledger.ClaimReport.claim:type_name -> umbra.ledger.Claim
-	17, // 26: umbra.ledger.ClaimReport.last_point:type_name -> umbra.ledger.CheckpointReport
-	34, // 27: umbra.ledger.HandoffOffer.task:type_name -> umbra.ledger.Task
-	17, // 28: umbra.ledger.HandoffOffer.resume_point:type_name -> umbra.ledger.CheckpointReport
-	18, // 29: umbra.ledger.HandoffOffer.exit:type_name -> umbra.ledger.ExitReport
-	1,  // 30: umbra.ledger.JobEndReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 31: umbra.ledger.StopReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 32: umbra.ledger.PreparationReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 33: umbra.ledger.RestoreWaitReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 34: umbra.ledger.UnpackingReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 35: umbra.ledger.StateSizeReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 36: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 37: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
-	35, // 38: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
-	16, // 39: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
-	36, // 40: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
-	1,  // 41: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
-	35, // 42: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
-	16, // 43: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
-	37, // 44: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
-	36, // 45: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
-	17, // 46: umbra.ledger.ExitReport.point:type_name -> umbra.ledger.CheckpointReport
-	3,  // 47: umbra.ledger.ExitReport.claim:type_name -> umbra.ledger.Claim
-	17, // 48: umbra.ledger.ExitReport.last_point:type_name -> umbra.ledger.CheckpointReport
-	1,  // 49: umbra.ledger.MoveProgressReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 50: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
-	27, // 51: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
-	38, // 52: umbra.ledger.InventoryReport.sensed_limit:type_name -> umbra.ledger.LimitStep
-	25, // 53: umbra.ledger.InventoryReport.notices:type_name -> umbra.ledger.TaskNotice
-	39, // 54: umbra.ledger.InventoryReport.previous_record:type_name -> umbra.ledger.Cell
-	24, // 55: umbra.ledger.InventoryReport.discarded_instances:type_name -> umbra.ledger.DiscardedInstance
-	40, // 56: umbra.ledger.DiscardedInstance.logs:type_name -> umbra.ledger.UnsavedLogs
-	41, // 57: umbra.ledger.TaskNotice.amendment:type_name -> umbra.ledger.Amendment
-	27, // 58: umbra.ledger.TaskNotice.requeue:type_name -> umbra.ledger.StoredVersion
-	42, // 59: umbra.ledger.TaskNotice.last_version:type_name -> umbra.ledger.Content
-	41, // 60: umbra.ledger.TaskNotice.final_amendment:type_name -> umbra.ledger.Amendment
-	43, // 61: umbra.ledger.TaskNotice.rejection:type_name -> umbra.ledger.Decision
-	25, // 62: umbra.ledger.TaskNotices.notices:type_name -> umbra.ledger.TaskNotice
-	35, // 63: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	28, // 64: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
-	30, // 65: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
-	40, // 66: umbra.ledger.ListedVersions.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
-	35, // 67: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	28, // 68: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
-	44, // 69: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
-	1,  // 70: umbra.ledger.DrawReport.instance:type_name -> umbra.ledger.Instance
-	71, // [71:71] is the sub-list for method output_type
-	71, // [71:71] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	33, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
+	2,  // 1: umbra.ledger.Registration.retained:type_name -> umbra.ledger.Instance
+	18, // 2: umbra.ledger.Registration.points:type_name -> umbra.ledger.CheckpointReport
+	16, // 3: umbra.ledger.ContactReport.started:type_name -> umbra.ledger.ProgressReport
+	2,  // 4: umbra.ledger.ContactReport.ended:type_name -> umbra.ledger.Instance
+	5,  // 5: umbra.ledger.ContactReport.claims:type_name -> umbra.ledger.ClaimReport
+	18, // 6: umbra.ledger.ContactReport.points:type_name -> umbra.ledger.CheckpointReport
+	16, // 7: umbra.ledger.Report.progress:type_name -> umbra.ledger.ProgressReport
+	18, // 8: umbra.ledger.Report.checkpoint:type_name -> umbra.ledger.CheckpointReport
+	19, // 9: umbra.ledger.Report.exit:type_name -> umbra.ledger.ExitReport
+	21, // 10: umbra.ledger.Report.move_failure:type_name -> umbra.ledger.MoveFailureReport
+	22, // 11: umbra.ledger.Report.copy:type_name -> umbra.ledger.CopyReport
+	23, // 12: umbra.ledger.Report.replica_failure:type_name -> umbra.ledger.ReplicaFailureReport
+	24, // 13: umbra.ledger.Report.inventory:type_name -> umbra.ledger.InventoryReport
+	15, // 14: umbra.ledger.Report.sensor:type_name -> umbra.ledger.SensorReport
+	11, // 15: umbra.ledger.Report.disk:type_name -> umbra.ledger.DiskReport
+	12, // 16: umbra.ledger.Report.unpacking:type_name -> umbra.ledger.UnpackingReport
+	13, // 17: umbra.ledger.Report.state_size:type_name -> umbra.ledger.StateSizeReport
+	32, // 18: umbra.ledger.Report.draw:type_name -> umbra.ledger.DrawReport
+	14, // 19: umbra.ledger.Report.overhead:type_name -> umbra.ledger.OverheadReport
+	10, // 20: umbra.ledger.Report.restore_wait:type_name -> umbra.ledger.RestoreWaitReport
+	9,  // 21: umbra.ledger.Report.preparation:type_name -> umbra.ledger.PreparationReport
+	20, // 22: umbra.ledger.Report.move_progress:type_name -> umbra.ledger.MoveProgressReport
+	7,  // 23: umbra.ledger.Report.job_end:type_name -> umbra.ledger.JobEndReport
+	34, // 24: umbra.ledger.Report.missing_result:type_name -> umbra.ledger.MissingResultReport
+	8,  // 25: umbra.ledger.Report.stop:type_name -> umbra.ledger.StopReport
+	5,  // 26: umbra.ledger.Report.claim:type_name -> umbra.ledger.ClaimReport
+	1,  // 27: umbra.ledger.Report.contact:type_name -> umbra.ledger.ContactReport
+	2,  // 28: umbra.ledger.Claim.dispatched:type_name -> umbra.ledger.Instance
+	18, // 29: umbra.ledger.Claim.resume_point:type_name -> umbra.ledger.CheckpointReport
+	4,  // 30: umbra.ledger.ClaimReport.claim:type_name -> umbra.ledger.Claim
+	18, // 31: umbra.ledger.ClaimReport.last_point:type_name -> umbra.ledger.CheckpointReport
+	35, // 32: umbra.ledger.HandoffOffer.task:type_name -> umbra.ledger.Task
+	18, // 33: umbra.ledger.HandoffOffer.resume_point:type_name -> umbra.ledger.CheckpointReport
+	19, // 34: umbra.ledger.HandoffOffer.exit:type_name -> umbra.ledger.ExitReport
+	2,  // 35: umbra.ledger.JobEndReport.instance:type_name -> umbra.ledger.Instance
+	2,  // 36: umbra.ledger.StopReport.instance:type_name -> umbra.ledger.Instance
+	2,  // 37: umbra.ledger.PreparationReport.instance:type_name -> umbra.ledger.Instance
+	2,  // 38: umbra.ledger.RestoreWaitReport.instance:type_name -> umbra.ledger.Instance
+	2,  // 39: umbra.ledger.UnpackingReport.instance:type_name -> umbra.ledger.Instance
+	2,  // 40: umbra.ledger.StateSizeReport.instance:type_name -> umbra.ledger.Instance
+	2,  // 41: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
+	2,  // 42: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
+	36, // 43: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
+	17, // 44: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
+	37, // 45: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
+	2,  // 46: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
+	36, // 47: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
+	17, // 48: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
+	38, // 49: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
+	37, // 50: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
+	18, // 51: umbra.ledger.ExitReport.point:type_name -> umbra.ledger.CheckpointReport
+	4,  // 52: umbra.ledger.ExitReport.claim:type_name -> umbra.ledger.Claim
+	18, // 53: umbra.ledger.ExitReport.last_point:type_name -> umbra.ledger.CheckpointReport
+	2,  // 54: umbra.ledger.MoveProgressReport.instance:type_name -> umbra.ledger.Instance
+	2,  // 55: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
+	28, // 56: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
+	39, // 57: umbra.ledger.InventoryReport.sensed_limit:type_name -> umbra.ledger.LimitStep
+	26, // 58: umbra.ledger.InventoryReport.notices:type_name -> umbra.ledger.TaskNotice
+	40, // 59: umbra.ledger.InventoryReport.previous_record:type_name -> umbra.ledger.Cell
+	25, // 60: umbra.ledger.InventoryReport.discarded_instances:type_name -> umbra.ledger.DiscardedInstance
+	41, // 61: umbra.ledger.DiscardedInstance.logs:type_name -> umbra.ledger.UnsavedLogs
+	42, // 62: umbra.ledger.TaskNotice.amendment:type_name -> umbra.ledger.Amendment
+	28, // 63: umbra.ledger.TaskNotice.requeue:type_name -> umbra.ledger.StoredVersion
+	43, // 64: umbra.ledger.TaskNotice.last_version:type_name -> umbra.ledger.Content
+	42, // 65: umbra.ledger.TaskNotice.final_amendment:type_name -> umbra.ledger.Amendment
+	44, // 66: umbra.ledger.TaskNotice.rejection:type_name -> umbra.ledger.Decision
+	26, // 67: umbra.ledger.TaskNotices.notices:type_name -> umbra.ledger.TaskNotice
+	36, // 68: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	29, // 69: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
+	31, // 70: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
+	41, // 71: umbra.ledger.ListedVersions.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
+	36, // 72: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	29, // 73: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
+	45, // 74: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
+	2,  // 75: umbra.ledger.DrawReport.instance:type_name -> umbra.ledger.Instance
+	76, // [76:76] is the sub-list for method output_type
+	76, // [76:76] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_report_proto_init() }
@@ -2980,7 +3092,7 @@ func file_ledger_ledgerpb_report_proto_init() {
 	}
 	file_ledger_ledgerpb_fenced_instance_proto_init()
 	file_ledger_ledgerpb_ledger_proto_init()
-	file_ledger_ledgerpb_report_proto_msgTypes[2].OneofWrappers = []any{
+	file_ledger_ledgerpb_report_proto_msgTypes[3].OneofWrappers = []any{
 		(*Report_Progress)(nil),
 		(*Report_Checkpoint)(nil),
 		(*Report_Exit)(nil),
@@ -3001,6 +3113,7 @@ func file_ledger_ledgerpb_report_proto_init() {
 		(*Report_MissingResult)(nil),
 		(*Report_Stop)(nil),
 		(*Report_Claim)(nil),
+		(*Report_Contact)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3008,7 +3121,7 @@ func file_ledger_ledgerpb_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_report_proto_rawDesc), len(file_ledger_ledgerpb_report_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -90,7 +90,7 @@ func (m *Monitor) scanLiveness(now int64) {
 func (m *Monitor) findReachability(now int64, cell *ledger.Cell) ledgerpb.Liveness {
 	isConnected := cell.Record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED
 	switch {
-	case !isConnected && cell.Record.Agent != nil && !isFencedForDisk(cell.Record) && m.isResponsive(now, cell) && !m.cellLinks[cell.Name].awaitsSchedule:
+	case !isConnected && cell.Record.Agent != nil && !isFencedForDisk(cell.Record) && m.HasReported(now, cell.Name) && !hasUnresolvedDispatch(cell):
 		return ledgerpb.Liveness_LIVENESS_CONNECTED
 	case isConnected && (m.getAcknowledgementAge(now, cell) >= m.getUnreachableTimeout(cell) || m.isOutOfContact(now, cell)):
 		return ledgerpb.Liveness_LIVENESS_UNREACHABLE
@@ -110,7 +110,7 @@ func (m *Monitor) checkLiveness(now int64, cell *ledger.Cell) {
 	case !link.isReachable && m.mayBeInHandover(now, cell):
 	case !link.isReachable:
 		m.recoverUnreachableCell(now, cell)
-	case !m.reconnection.isActive && m.hasFailedAlone(now, cell, link):
+	case m.isOverdue(now, cell) && !m.awaitsAnyPartner(now, cell):
 		m.commitLiveness(now, cell, ledgerpb.Liveness_LIVENESS_LOST)
 	}
 }

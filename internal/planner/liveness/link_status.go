@@ -32,6 +32,8 @@ type LinkStatus struct {
 type cellLink struct {
 	allowance, lag int64
 	awaitsSchedule bool
+	// awaitsContactReport is set from a registration that announces that report until its arrival.
+	awaitsContactReport bool
 	// acknowledgedAt is the last heartbeat before awaitsSchedule was set.
 	acknowledgedAt int64
 	// vouchedAt is the time of the last response after which a neighbor vouched for the cell, or 0.

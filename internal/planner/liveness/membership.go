@@ -54,8 +54,9 @@ func (m *Monitor) connectCell(now int64, registration *ledgerpb.Registration) *l
 	if cell != nil && m.isDuplicateAgent(now, cell, registration.Agent) {
 		return m.refuseDuplicate(now, cell, registration.Agent)
 	}
-	m.cellLinks[record.Name] = m.getCellLink(record.Name, registration.AwaitsSchedule)
-	m.heartbeats[record.Name] = now
+	link := m.getCellLink(record.Name, registration.AwaitsSchedule)
+	link.awaitsContactReport = registration.AnnouncesContactReport
+	m.cellLinks[record.Name], m.heartbeats[record.Name] = link, now
 	previous, agent := record.Agent, registration.Agent
 	if previous != nil && agent != nil { // Only reports change these.
 		agent = proto.CloneOf(agent)
@@ -84,6 +85,9 @@ func (m *Monitor) connectCell(now int64, registration *ledgerpb.Registration) *l
 	if previous != nil && previous.BootId != record.Agent.GetBootId() {
 		m.recordReplacement(record, previous)
 		transaction.Tasks = m.restartLostInstances(now, cell, registration)
+		if slices.ContainsFunc(transaction.Tasks, func(task *ledgerpb.Task) bool { return task.Cell == cell.Name && isUnresolved(task) }) {
+			record.Liveness = min(record.Liveness, ledgerpb.Liveness_LIVENESS_UNREACHABLE)
+		}
 	}
 	return m.committer.CommitResult(transaction, &ledgerpb.Result{})
 }
@@ -114,8 +118,7 @@ func (m *Monitor) newCellRecord(now int64, registration *ledgerpb.Registration) 
 }
 
 // restartLostInstances returns the next revisions of the cell's started tasks
-// that its new agent has not retained. Each keeps its reservation, under a new epoch, if that agent can run it.
-// A move to the cell is aborted if that agent cannot run its job.
+// that its new agent has not retained. A dispatch waits for its partner. A move to the cell is aborted if that agent cannot run its job.
 func (m *Monitor) restartLostInstances(now int64, cell *ledger.Cell, registration *ledgerpb.Registration) []*ledgerpb.Task {
 	var tasks []*ledgerpb.Task
 	for old := range cell.StartedTasks {
@@ -125,20 +128,29 @@ func (m *Monitor) restartLostInstances(now int64, cell *ledger.Cell, registratio
 		if old.Move.GetTarget() == cell.Name && !canRunJob(registration.Agent, old.Spec, old.Move.DeviceMask) {
 			tasks = append(tasks, lifecycle.WithoutMove(old))
 		}
-		if old.Cell == cell.Record.Name && !isRetained {
-			task := lifecycle.CopyTask(old)
-			// Another task may have taken the memory that a job has only leased, or has released at its exit or its eviction.
-			hasReleasedMemory := task.Lease != nil || ledger.IsEvicted(task) || ledger.HasJobExited(task) && ledger.HasExclusiveFootprint(task.Spec)
-			if !hasReleasedMemory && !ledger.IsCollecting(old) && canRunJob(registration.Agent, task.Spec, task.DeviceMask) {
-				lifecycle.FenceInstance(now, task)
-			} else {
-				lifecycle.ReleaseCell(now, task)
-			}
-			m.placer.DecideOrReject(now, task, umbrav1.ReasonCode_REASON_CODE_INSTANCE_RESTARTED)
-			tasks = append(tasks, task)
+		switch {
+		case old.Cell != cell.Name || isRetained:
+		case m.AwaitsReport(now, ledger.GetPartner(old)):
+			tasks = append(tasks, markUnresolved(old))
+		default:
+			tasks = append(tasks, m.RestartLostInstance(now, old, registration.Agent))
 		}
 	}
 	return tasks
+}
+
+// RestartLostInstance returns the next revision of old, whose instance agent does not have. It keeps its reservation, under a new epoch, if agent can run it.
+func (m *Monitor) RestartLostInstance(now int64, old *ledgerpb.Task, agent *ledgerpb.Agent) *ledgerpb.Task {
+	task := lifecycle.CopyTask(old)
+	// Another task may have taken the memory that a job has only leased, or has released at its exit or its eviction.
+	hasReleasedMemory := task.Lease != nil || ledger.IsEvicted(task) || ledger.HasJobExited(task) && ledger.HasExclusiveFootprint(task.Spec)
+	if !hasReleasedMemory && !ledger.IsCollecting(old) && canRunJob(agent, task.Spec, task.DeviceMask) {
+		lifecycle.FenceInstance(now, task)
+	} else {
+		lifecycle.ReleaseCell(now, task)
+	}
+	m.placer.DecideOrReject(now, task, umbrav1.ReasonCode_REASON_CODE_INSTANCE_RESTARTED)
+	return task
 }
 
 func canRunJob(agent *ledgerpb.Agent, spec *ledgerpb.Spec, deviceMask uint64) bool {

@@ -41,7 +41,7 @@ func (m *Manager) evacuateCell(now int64, cell *ledger.Cell) {
 		stateBytes += ledger.EstimateStateBytes(task)
 		switch {
 		case lifecycle.KeepsWindow(cell.Record, task):
-		case !ledger.IsStarted(task), ledger.AwaitsStart(task, now) && lifecycle.IsConnected(m.state, task.Cell):
+		case !ledger.IsStarted(task), m.placer.HasNotBegun(now, task):
 			_ = m.committer.CommitTasks(now, m.placer.Requeue(now, task, umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED))
 		case ledger.HasJobExited(task), ledger.IsStopping(task), !isFailing && lifecycle.FinishesSoonerInPlace(now, task), !m.placer.IsEvacuationDue(now, cell, task):
 		case !isFailing && m.mustFinishInPlace(now, cell.Record, task, getWireTime), lacksPowerToSave(now, task) && m.mayAwaitPower(now, task):

@@ -19,6 +19,7 @@ type Placer interface {
 	lifecycle.Placer
 	MustSaveBeforeMove(now int64, task *ledgerpb.Task, target lifecycle.Placement, displaced []*ledgerpb.Task) bool
 	IsEvacuationDue(now int64, cell *ledger.Cell, task *ledgerpb.Task) bool
+	HasNotBegun(now int64, task *ledgerpb.Task) bool
 }
 
 // Manager starts, completes and aborts the moves of one shard.

@@ -125,6 +125,7 @@ func (m *Manager) needsResumePoint(task *ledgerpb.Task, isWaitReported bool) boo
 
 // repairObject commits the next step toward the replicas that the object should have. isWaitReported is as in needsResumePoint.
 func (m *Manager) repairObject(now int64, id uint64, isWaitReported bool) {
+	isReplacingPartner := m.planner.ReplacePartner(now, id)
 	old, task := m.state.Object(id), m.state.Task(id)
 	if old == nil {
 		return
@@ -162,6 +163,9 @@ func (m *Manager) repairObject(now int64, id uint64, isWaitReported bool) {
 	}
 	if !isWaiting && !m.isFullyReplicated(old) || len(ledger.GetPoints(task)) > 0 && m.findUnderReplicatedPoint(old, task) != nil {
 		dueTime = min(dueTime, now+repairRetryDelay)
+	}
+	if isReplacingPartner {
+		dueTime = now
 	}
 	if waitUntil := task.GetRecovery().GetWaitUntil(); waitUntil > now {
 		dueTime = min(dueTime, waitUntil)
@@ -218,7 +222,7 @@ func (m *Manager) PlanReplicas(now int64, object *ledgerpb.Object, task *ledgerp
 		}
 	}
 	object.Replicas = slices.DeleteFunc(slices.Clone(object.Replicas), func(replica *ledgerpb.Replica) bool {
-		isUseless := replica.Retiring && !mayHoldCopy(replica) && !m.isPointNeeded(object, task, replica)
+		isUseless := replica.Retiring && !mayHoldCopy(replica) && !m.isPointNeeded(object, task, replica) && !m.mayHaveUnreportedWork(task, replica)
 		return !isInUse(task, replica) && (!m.state.IsCurrent(replica) || isUseless)
 	})
 	ownCell = cmp.Or(ownCell, ledger.GetActiveOrigin(object))
@@ -315,7 +319,7 @@ func (m *Manager) releaseSurplusReplicas(object *ledgerpb.Object, task *ledgerpb
 		isSurplus := m.areSufficientHolders(object, listActiveReplicas(&ledgerpb.Object{Replicas: others}, ownCell), task) &&
 			(!mayHoldCopy(replica) || m.hasRequiredConnectedCopies(object, others) && m.hasSpareCopy(object, replica))
 		isSurplus = isSurplus && (!replica.IsGround || ledger.IsLeavingService(m.state.Cell(replica.Cell).Record) || !m.lacksGroundReplica(object, others))
-		if replica.Cell != ownCell && isSurplus && !replica.IsPartner && replica.Cell != ledger.GetPartner(task) && !m.isPointNeeded(object, task, replica) {
+		if replica.Cell != ownCell && isSurplus && !replica.IsPartner && !m.mayHaveUnreportedWork(task, replica) && !m.isPointNeeded(object, task, replica) {
 			object.Replicas = slices.DeleteFunc(object.Replicas, func(other *ledgerpb.Replica) bool { return other == replica })
 		}
 	}
@@ -418,9 +422,7 @@ func (m *Manager) ReplaceFailedReplica(now int64, cellName string, report *ledge
 	for _, replica := range old.Replicas {
 		isFailed := replica.Cell == report.FailedCell || !lifecycle.IsConnected(m.state, replica.Cell) || cannotReceive(now, m.state.Cell(replica.Cell)) ||
 			m.needsGroundDetour(now, task, replica)
-		// A partner may have the job, unless the task's own cell is the one that waits.
-		mayHaveJob := replica.Cell == ledger.GetPartner(task) && cellName != task.Cell
-		if isFailed && !isInUse(task, replica) && !mayHaveJob && !m.keepsSilentReplica(now, old, task, replica.Cell, replica.Cell == report.FailedCell) && (!replica.Retiring || replica.Fetching) {
+		if isFailed && !isInUse(task, replica) && !m.keepsSilentReplica(now, old, task, replica.Cell, replica.Cell == report.FailedCell) && (!replica.Retiring || replica.Fetching) {
 			failedCells = append(failedCells, replica.Cell)
 		}
 	}
@@ -442,6 +444,12 @@ func (m *Manager) ReplaceFailedReplica(now int64, cellName string, report *ledge
 // isInUse reports whether task, which may be nil, runs on the replica or moves through it.
 func isInUse(task *ledgerpb.Task, replica *ledgerpb.Replica) bool {
 	return ledger.IsStarted(task) && replica.Cell == task.Cell || slices.Contains(task.GetMove().GetChain(), replica.Cell)
+}
+
+// mayHaveUnreportedWork reports whether the replica's cell may have continued the job of task, which may be nil, without the
+// ledger. Such a replica may retire, but its release would void its receipts, and have the cell delete that work.
+func (m *Manager) mayHaveUnreportedWork(task *ledgerpb.Task, replica *ledgerpb.Replica) bool {
+	return replica.Cell == ledger.GetPartner(task)
 }
 
 func (m *Manager) commitObject(now int64, object *ledgerpb.Object) *ledgerpb.Result {

@@ -1,0 +1,57 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+	"github.com/kobalt-orbital/umbra/internal/planner/gaps"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+)
+
+// recordContact applies what the named cell has done out of contact. The claims come last, since they may need the
+// memory of a job that has ended. The agent repeats a claim that its schedule shows as undecided.
+func (p *Planner) recordContact(now int64, cellName string, report *ledgerpb.ContactReport) *ledgerpb.Result {
+	cell := p.state.Cell(cellName)
+	if cell == nil {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_NOT_FOUND, "cell %q does not exist", cellName)
+	}
+	for _, point := range report.GetPoints() {
+		p.recordSavedPoint(now, cellName, point)
+	}
+	for _, instance := range report.GetEnded() {
+		p.liveness.CollectResult(now, cellName, instance)
+	}
+	if tasks := p.listRevisionsAtContact(now, cellName, report); len(tasks) > 0 {
+		_ = p.committer.CommitTasks(now, tasks...) // The reports of the single jobs follow.
+	}
+	p.liveness.RecordContactReport(cell)
+	for _, claim := range report.GetClaims() {
+		p.resolveDispatch(now, cellName, claim)
+	}
+	return commit.EmptyResult
+}
+
+// listRevisionsAtContact returns the next revisions of the tasks whose jobs have begun or ended by report.
+func (p *Planner) listRevisionsAtContact(now int64, cellName string, report *ledgerpb.ContactReport) (tasks []*ledgerpb.Task) {
+	addRevision := func(instance *ledgerpb.Instance) *ledgerpb.Task {
+		old, _ := p.committer.FindInstance(cellName, instance)
+		if old == nil || ledger.HasJobExited(old) || slices.ContainsFunc(tasks, func(task *ledgerpb.Task) bool { return task.Id == old.Id }) {
+			return nil
+		}
+		tasks = append(tasks, lifecycle.CopyTask(old))
+		return tasks[len(tasks)-1]
+	}
+	for _, instance := range report.GetEnded() {
+		if task := addRevision(instance); task != nil {
+			lifecycle.RecordJobEnd(now, task)
+		}
+	}
+	for _, progress := range report.GetStarted() {
+		if task := addRevision(progress.GetInstance()); task != nil {
+			gaps.RecordStart(task, now, min(max(0, progress.WorkDone), maxWork)/task.Spec.Power)
+		}
+	}
+	return tasks
+}

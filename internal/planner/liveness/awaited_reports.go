@@ -1,0 +1,89 @@
+package liveness
+
+import (
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/gaps"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+)
+
+// Out of contact, a cell starts, saves, ends and hands off jobs by itself. Only its reports tell the ledger of that. So a
+// cell is connected once it has reported, and once no dispatch of it awaits the report of a partner.
+
+// HasReported reports whether this leader knows what the named cell has done out of contact, and the cell is still in contact.
+func (m *Monitor) HasReported(now int64, cellName string) bool {
+	cell, link := m.state.Cell(cellName), m.cellLinks[cellName]
+	return cell != nil && m.isResponsive(now, cell) && !link.awaitsSchedule && !link.awaitsContactReport
+}
+
+// HasAcknowledged reports whether the named cell has reported, and has answered a response from after time.
+func (m *Monitor) HasAcknowledged(now int64, cellName string, time int64) bool {
+	return m.HasReported(now, cellName) && m.getConfirmedTime(m.state.Cell(cellName)) > time
+}
+
+// AwaitsReport reports whether the named cell, which may not exist, has yet to report, and is neither lost nor overdue.
+func (m *Monitor) AwaitsReport(now int64, cellName string) bool {
+	cell := m.state.Cell(cellName)
+	if cell == nil || cell.Record.Liveness == ledgerpb.Liveness_LIVENESS_LOST || m.HasReported(now, cellName) || m.isOverdue(now, cell) {
+		return false
+	}
+	// An agent that keeps registering is never lost, although it may never get its schedule.
+	contactTime := now - m.links[cell.Record.Platform].reachableSince
+	return !m.isResponsive(now, cell) || min(m.getAcknowledgementAge(now, cell), contactTime) < vouchedTimeoutFactor*m.getCellTimeout()
+}
+
+// isOverdue reports whether the cell has been silent for its timeout, and neither its link nor this leader explains that.
+func (m *Monitor) isOverdue(now int64, cell *ledger.Cell) bool {
+	link := m.links[cell.Record.Platform]
+	return link.isReachable && !m.reconnection.isActive && !m.isExcusedByLeaderLag(now, cell) && m.hasFailedAlone(now, cell, link)
+}
+
+// RecordContactReport notes that the planner has applied the ContactReport of the cell.
+func (m *Monitor) RecordContactReport(cell *ledger.Cell) {
+	link := m.cellLinks[cell.Name]
+	link.awaitsContactReport = false
+	m.cellLinks[cell.Name] = link
+	m.livenessQueue.Push(cell.Name)
+}
+
+// AwaitPartner records that the dispatched instance of old has ended on its cell, which stays unreachable until the dispatch is resolved.
+func (m *Monitor) AwaitPartner(now int64, old *ledgerpb.Task) {
+	if isUnresolved(old) {
+		return
+	}
+	transaction := m.committer.NewTransaction(now)
+	if lifecycle.IsConnected(m.state, old.Cell) {
+		transaction.Cells = []*ledgerpb.Cell{lifecycle.CopyCell(m.state.Cell(old.Cell).Record)}
+		transaction.Cells[0].Liveness = ledgerpb.Liveness_LIVENESS_UNREACHABLE
+	}
+	transaction.Tasks = append(transaction.Tasks, markUnresolved(old))
+	_ = m.committer.Commit(transaction)
+}
+
+// markUnresolved returns the next revision of old, with Dispatch.AwaitsPartner.
+func markUnresolved(old *ledgerpb.Task) *ledgerpb.Task {
+	task := lifecycle.WithoutMove(old)
+	gaps.EditDispatch(task).AwaitsPartner = true
+	return task
+}
+
+// awaitsAnyPartner reports whether a partner may yet claim a job of the cell. The cell's fence would void that claim.
+func (m *Monitor) awaitsAnyPartner(now int64, cell *ledger.Cell) bool {
+	for task := range cell.StartedTasks {
+		if task.Cell == cell.Name && m.AwaitsReport(now, ledger.GetPartner(task)) {
+			return true
+		}
+	}
+	return false
+}
+
+func isUnresolved(task *ledgerpb.Task) bool { return ledger.GetDispatch(task).GetAwaitsPartner() }
+
+func hasUnresolvedDispatch(cell *ledger.Cell) bool {
+	for task := range cell.StartedTasks {
+		if task.Cell == cell.Name && isUnresolved(task) {
+			return true
+		}
+	}
+	return false
+}
