@@ -49,6 +49,8 @@ type backupService struct {
 	finishes singleflight.Group
 	// archivedUntil has the last ReadChangesRequest.ArchivedUntil of each shard, in Unix milliseconds.
 	archivedUntil [directory.MaxShards]atomic.Int64
+	// markedAt has the archivedUntil of each shard's last markArchiveConnected.
+	markedAt [directory.MaxShards]atomic.Int64
 }
 
 func (s *backupService) CreateBackup(_ *umbrav1.CreateBackupRequest, stream grpc.ServerStreamingServer[umbrav1.CreateBackupResponse]) error {

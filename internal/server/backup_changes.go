@@ -18,6 +18,9 @@ import (
 // changesDirectoryTimeout bounds the time by which an unavailable shard 0 delays the changes of another shard.
 const changesDirectoryTimeout = 250 * time.Millisecond
 
+// archiveMarkInterval, in milliseconds, is below archiveTimeout, so an archiver whose mark was removed sets it again when it returns.
+const archiveMarkInterval = 1_000
+
 func (s *backupService) ReadChanges(ctx context.Context, request *umbrav1.ReadChangesRequest) (*umbrav1.ReadChangesResponse, error) {
 	if request.Shard >= s.loadView().ShardCount {
 		if current, err := s.readView(ctx); err != nil {
@@ -27,9 +30,11 @@ func (s *backupService) ReadChanges(ctx context.Context, request *umbrav1.ReadCh
 		}
 	}
 	if request.ArchivedUntil != nil {
-		s.archivedUntil[request.Shard].Store(request.ArchivedUntil.AsTime().UnixMilli())
+		if err := s.recordArchivedTime(ctx, request.Shard, request.ArchivedUntil.AsTime().UnixMilli()); err != nil {
+			return nil, err
+		}
 	}
-	query := &shardpb.Query{}
+	query := &shardpb.Query{ConfirmsArchive: request.ArchivedUntil != nil}
 	if request.After != nil {
 		query.Kind = &shardpb.Query_FeedAfter{FeedAfter: *request.After}
 	}
@@ -37,7 +42,7 @@ func (s *backupService) ReadChanges(ctx context.Context, request *umbrav1.ReadCh
 	if err != nil {
 		return nil, err
 	}
-	response := &umbrav1.ReadChangesResponse{Batches: result.FeedBatches, Sequence: result.FeedSequence}
+	response := &umbrav1.ReadChangesResponse{Batches: result.FeedBatches, Sequence: result.FeedSequence, Awaited: result.IsArchiveAwaited}
 	if request.After == nil {
 		response.Sequence = result.Sequence
 	}
@@ -52,6 +57,18 @@ func (s *backupService) ReadChanges(ctx context.Context, request *umbrav1.ReadCh
 		response.Directory, err = proto.Marshal(current.Directory.Directory)
 	}
 	return response, err
+}
+
+// recordArchivedTime takes a ReadChangesRequest.ArchivedUntil. It advances only while the archiver keeps up with the shard.
+func (s *backupService) recordArchivedTime(ctx context.Context, shardID uint32, archivedUntil int64) error {
+	if elapsed := archivedUntil - s.markedAt[shardID].Load(); max(elapsed, -elapsed) >= archiveMarkInterval {
+		if err := s.markArchiveConnected(ctx, shardID); err != nil {
+			return err
+		}
+		s.markedAt[shardID].Store(archivedUntil)
+	}
+	s.archivedUntil[shardID].Store(archivedUntil)
+	return nil
 }
 
 // Describe describes nothing, which makes the service an unchecked prometheus.Collector.

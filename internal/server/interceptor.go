@@ -26,7 +26,11 @@ func (s *Server) interceptUnary(ctx context.Context, request any, info *grpc.Una
 		s.callsInFlight.Add(1)
 		defer s.callsInFlight.Add(-1)
 	}
-	response, err = handler(context.WithValue(ctx, callerKey{}, origin), request)
+	if handlerCtx := context.WithValue(ctx, callerKey{}, origin); awaitsArchive(ctx, info.FullMethod) {
+		response, err = s.handleAndAwaitArchive(handlerCtx, request, handler)
+	} else {
+		response, err = handler(handlerCtx, request)
+	}
 	if code := status.Code(err); (code == codes.Canceled || code == codes.DeadlineExceeded) && ctx.Err() == nil {
 		// The caller is still waiting, so a shutdown or a timeout of the server's own ended the work.
 		err = status.Errorf(codes.Unavailable, "server %s did not complete the call: %s", s.name, status.Convert(err).Message())

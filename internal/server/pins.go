@@ -40,6 +40,8 @@ type inputUsage struct {
 	decidedThroughTime int64
 	// isIncomplete is set if a shard is being restored, and so may yet repeat a requeue or an update.
 	isIncomplete bool
+	// isArchived is set once the archive has the ends of the tasks that the scan has not found.
+	isArchived bool
 }
 
 // scanInputs reads the unfinished tasks and the schedules of tenant, or of all if it is empty.
@@ -106,6 +108,13 @@ func (s *dataRelay) lowerPin(ctx context.Context, artifact *ledgerpb.Object, usa
 	}
 	if usage.isIncomplete {
 		return status.Errorf(codes.ResourceExhausted, "a shard is being restored, and does not know yet whether a task needs artifact %q", artifact.Name)
+	}
+	// The recovery of a shard would undo the end of a task, but not the release of its input on another shard.
+	if !usage.isArchived {
+		if err := shardclient.ForEachShard(s.loadView().ShardCount, func(shard uint32) error { return s.awaitArchive(ctx, shard) }); err != nil {
+			return err
+		}
+		usage.isArchived = true
 	}
 	unpin := &ledgerpb.UnpinArtifact{PinnedUntil: neededUntil, ObjectId: artifact.Id, SubmissionDeadline: artifact.SubmissionDeadline}
 	_, err := s.changeArtifact(ctx, &shardpb.ArtifactKey{Tenant: artifact.Tenant, Name: artifact.Name}, &ledgerpb.ArtifactCommand{Kind: &ledgerpb.ArtifactCommand_Unpin{Unpin: unpin}}, nil)

@@ -80,17 +80,15 @@ func TestNoShardReleasesAPinDuringARestore(t *testing.T) {
 	}
 }
 
-func TestFinishRestoresThePinsOfAnotherShardsTask(t *testing.T) {
+func TestRecoveryRestoresThePinsOfAnotherShardsTaskBeforeItsFinish(t *testing.T) {
 	t.Parallel()
 	c, spec := startClusterWithLostPins(t)
 	ctx := t.Context()
-	var violation error
 	for _, input := range spec.Inputs {
-		if require.Value(umbrav1.NewArtifactServiceClient(c.Tenant).GetArtifact(ctx, &umbrav1.GetArtifactRequest{Name: input.Artifact})).Artifact.PinnedUntil == nil {
-			violation = fmt.Errorf("artifact %q has no pin before the finish", input.Artifact)
-		}
+		require.WaitUntil(t, fmt.Sprintf("artifact %q has a pin", input.Artifact), func() bool {
+			return require.Value(umbrav1.NewArtifactServiceClient(c.Tenant).GetArtifact(ctx, &umbrav1.GetArtifactRequest{Name: input.Artifact})).Artifact.PinnedUntil != nil
+		})
 	}
-	require.ExpectedFailure(t, "restore-delays-pins", violation)
 
 	require.Value(umbrav1.NewBackupServiceClient(c.Operator).FinishRestore(ctx, &umbrav1.FinishRestoreRequest{Force: true}))
 

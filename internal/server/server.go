@@ -169,6 +169,7 @@ func Start(config Config) (*Server, error) {
 	s.startLoop(foreignCellSweepInterval, (&foreignCellSweeper{localReplicas: s.localReplicas}).sweepShards)
 	s.startLoop(cancellationIntentInterval, s.deliverCancellations)
 	s.startLoop(pinSweepInterval, s.sweepPins)
+	s.startLoop(restoredPinInterval, (&pinRestorer{localReplicas: s.localReplicas, data: s.data, phases: map[uint32]restorePhase{}}).restorePins)
 	s.startLoop(recurrence.RoundInterval, s.advanceSchedules)
 	s.loops.Go(func() { s.newWebhooks().DeliverEvents(s.lifetime, s.leadsFirstShard) })
 	s.startLoop(tokenSweepInterval, s.sweepTokens)

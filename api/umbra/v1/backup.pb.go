@@ -110,7 +110,7 @@ type ReadChangesRequest struct {
 	After *uint64 `protobuf:"varint,2,opt,name=after,proto3,oneof" json:"after,omitempty"`
 	// The revision of the directory that the caller has.
 	DirectoryRevision uint64 `protobuf:"varint,3,opt,name=directory_revision,json=directoryRevision,proto3" json:"directory_revision,omitempty"`
-	// The last complete_until that the caller has stored durably. The server reports it as a metric.
+	// The last complete_until that the caller has stored durably. The server reports it as a metric, and if it is set, rare calls wait until `after` includes their commits.
 	ArchivedUntil *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=archived_until,json=archivedUntil,proto3" json:"archived_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -183,6 +183,8 @@ type ReadChangesResponse struct {
 	Directory []byte `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"`
 	// Every commit before this time is in this response or an earlier one. Unset if more batches are ready.
 	CompleteUntil *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=complete_until,json=completeUntil,proto3" json:"complete_until,omitempty"`
+	// Calls are waiting for the archive, so the caller should ask again soon.
+	Awaited       bool `protobuf:"varint,5,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -243,6 +245,13 @@ func (x *ReadChangesResponse) GetCompleteUntil() *timestamppb.Timestamp {
 		return x.CompleteUntil
 	}
 	return nil
+}
+
+func (x *ReadChangesResponse) GetAwaited() bool {
+	if x != nil {
+		return x.Awaited
+	}
+	return false
 }
 
 type GetRestoreRequest struct {
@@ -626,12 +635,13 @@ const file_umbra_v1_backup_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\x04H\x00R\x05after\x88\x01\x01\x12-\n" +
 	"\x12directory_revision\x18\x03 \x01(\x04R\x11directoryRevision\x12A\n" +
 	"\x0earchived_until\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\rarchivedUntilB\b\n" +
-	"\x06_after\"\xac\x01\n" +
+	"\x06_after\"\xc6\x01\n" +
 	"\x13ReadChangesResponse\x12\x18\n" +
 	"\abatches\x18\x01 \x03(\fR\abatches\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1c\n" +
 	"\tdirectory\x18\x03 \x01(\fR\tdirectory\x12A\n" +
-	"\x0ecomplete_until\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\rcompleteUntil\"\x13\n" +
+	"\x0ecomplete_until\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\rcompleteUntil\x12\x18\n" +
+	"\aawaited\x18\x05 \x01(\bR\aawaited\"\x13\n" +
 	"\x11GetRestoreRequest\"G\n" +
 	"\x12GetRestoreResponse\x121\n" +
 	"\areports\x18\x01 \x03(\v2\x17.umbra.v1.RestoreReportR\areports\",\n" +

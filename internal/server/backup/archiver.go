@@ -24,8 +24,10 @@ import (
 
 const (
 	// pollInterval, a round trip and a sync are the age of the commits that an archive can lack.
-	pollInterval   = 200 * time.Millisecond
-	baseRetryDelay = 5 * time.Second
+	pollInterval = 200 * time.Millisecond
+	// awaitedPollInterval replaces it while calls wait for the archive.
+	awaitedPollInterval = 5 * time.Millisecond
+	baseRetryDelay      = 5 * time.Second
 	// DefaultMinSegmentBytes is the default of Archiver.MinSegmentBytes.
 	DefaultMinSegmentBytes = 256 << 20
 	// partialDirectoryName holds a base until it is verified.
@@ -207,7 +209,11 @@ func (a Archiver) followShard(ctx context.Context, writer *generationWriter, sha
 			if writer.isRestorable.Load() {
 				request.ArchivedUntil = response.CompleteUntil
 			}
-			wait.Sleep(ctx, pollInterval)
+			if response.Awaited {
+				wait.Sleep(ctx, awaitedPollInterval)
+			} else {
+				wait.Sleep(ctx, pollInterval)
+			}
 		}
 	}
 	return nil

@@ -40,6 +40,8 @@ type route struct {
 	// replicaConfig is nil unless the server hosts the shard.
 	replicaConfig *shard.Config
 
+	archive archiveProgress
+
 	isFailing       atomic.Bool
 	outageMutex     sync.Mutex
 	outageStart     time.Time
@@ -188,7 +190,9 @@ func (r *Router) serveCall(ctx context.Context, call *shardpb.Call) *shardpb.Ans
 		answer.Watch, err = replica.Poll(ctx, call.Watch)
 	case call.Watch != nil || view.Term == 0:
 	case call.Query != nil:
-		answer.Query, err = replica.Query(ctx, call.Query)
+		if answer.Query, err = replica.Query(ctx, call.Query); err == nil {
+			r.getRoute(call.Shard).archive.observeQuery(call.Query, answer.Query)
+		}
 	default:
 		answer.Results, err = replica.Execute(ctx, call.Commands)
 	}

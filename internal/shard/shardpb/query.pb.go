@@ -58,8 +58,12 @@ type Query struct {
 	//	*Query_FeedAfter
 	//	*Query_Arrivals
 	//	*Query_ReplacedTasks
-	Kind          isQuery_Kind `protobuf_oneof:"kind"`
-	IncludeJobs   bool         `protobuf:"varint,90,opt,name=include_jobs,json=includeJobs,proto3" json:"include_jobs,omitempty"`
+	Kind        isQuery_Kind `protobuf_oneof:"kind"`
+	IncludeJobs bool         `protobuf:"varint,90,opt,name=include_jobs,json=includeJobs,proto3" json:"include_jobs,omitempty"`
+	// An archive that can be restored has the transactions up to feed_after.
+	ConfirmsArchive bool `protobuf:"varint,600,opt,name=confirms_archive,json=confirmsArchive,proto3" json:"confirms_archive,omitempty"`
+	// The caller waits until the result's archived_sequence has risen.
+	AwaitsArchive bool `protobuf:"varint,601,opt,name=awaits_archive,json=awaitsArchive,proto3" json:"awaits_archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -325,6 +329,20 @@ func (x *Query) GetReplacedTasks() uint64 {
 func (x *Query) GetIncludeJobs() bool {
 	if x != nil {
 		return x.IncludeJobs
+	}
+	return false
+}
+
+func (x *Query) GetConfirmsArchive() bool {
+	if x != nil {
+		return x.ConfirmsArchive
+	}
+	return false
+}
+
+func (x *Query) GetAwaitsArchive() bool {
+	if x != nil {
+		return x.AwaitsArchive
 	}
 	return false
 }
@@ -729,10 +747,13 @@ type QueryResult struct {
 	// Set with max_cell_power.
 	CellClasses []*ledgerpb.CellClass `protobuf:"bytes,520,rep,name=cell_classes,json=cellClasses,proto3" json:"cell_classes,omitempty"`
 	// For the cells of one platform, its present or next planned gap, or 0.
-	GapStart      int64 `protobuf:"varint,521,opt,name=gap_start,json=gapStart,proto3" json:"gap_start,omitempty"`
-	GapEnd        int64 `protobuf:"varint,522,opt,name=gap_end,json=gapEnd,proto3" json:"gap_end,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	GapStart int64 `protobuf:"varint,521,opt,name=gap_start,json=gapStart,proto3" json:"gap_start,omitempty"`
+	GapEnd   int64 `protobuf:"varint,522,opt,name=gap_end,json=gapEnd,proto3" json:"gap_end,omitempty"`
+	// For a query that confirms or awaits the archive: the highest confirmation that this leader has had, and whether a call has just waited.
+	ArchivedSequence uint64 `protobuf:"varint,600,opt,name=archived_sequence,json=archivedSequence,proto3" json:"archived_sequence,omitempty"`
+	IsArchiveAwaited bool   `protobuf:"varint,601,opt,name=is_archive_awaited,json=isArchiveAwaited,proto3" json:"is_archive_awaited,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *QueryResult) Reset() {
@@ -952,6 +973,20 @@ func (x *QueryResult) GetGapEnd() int64 {
 		return x.GapEnd
 	}
 	return 0
+}
+
+func (x *QueryResult) GetArchivedSequence() uint64 {
+	if x != nil {
+		return x.ArchivedSequence
+	}
+	return 0
+}
+
+func (x *QueryResult) GetIsArchiveAwaited() bool {
+	if x != nil {
+		return x.IsArchiveAwaited
+	}
+	return false
 }
 
 // CellSummary is a cell's record with the totals that other records imply.
@@ -1333,7 +1368,7 @@ var File_shard_shardpb_query_proto protoreflect.FileDescriptor
 
 const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\n" +
-	"\x19shard/shardpb/query.proto\x12\vumbra.shard\x1a ledger/ledgerpb/capability.proto\x1a\x1dledger/ledgerpb/command.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1bledger/ledgerpb/quota.proto\x1a\x19store/storepb/store.proto\"\xe8\a\n" +
+	"\x19shard/shardpb/query.proto\x12\vumbra.shard\x1a ledger/ledgerpb/capability.proto\x1a\x1dledger/ledgerpb/command.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1bledger/ledgerpb/quota.proto\x1a\x19store/storepb/store.proto\"\xbc\b\n" +
 	"\x05Query\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\x05R\bpageSize\x12\x1d\n" +
 	"\n" +
@@ -1364,7 +1399,9 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"feed_after\x18\xd4\x02 \x01(\x04H\x00R\tfeedAfter\x12;\n" +
 	"\barrivals\x18\x88\x04 \x01(\v2\x1c.umbra.shard.ArrivalPositionH\x00R\barrivals\x12(\n" +
 	"\x0ereplaced_tasks\x18\x89\x04 \x01(\x04H\x00R\rreplacedTasks\x12!\n" +
-	"\finclude_jobs\x18Z \x01(\bR\vincludeJobsB\x06\n" +
+	"\finclude_jobs\x18Z \x01(\bR\vincludeJobs\x12*\n" +
+	"\x10confirms_archive\x18\xd8\x04 \x01(\bR\x0fconfirmsArchive\x12&\n" +
+	"\x0eawaits_archive\x18\xd9\x04 \x01(\bR\rawaitsArchiveB\x06\n" +
 	"\x04kindJ\x04\by\x10z\"5\n" +
 	"\bTaskKeys\x12)\n" +
 	"\x04keys\x18\x01 \x03(\v2\x15.umbra.ledger.TaskKeyR\x04keys\"&\n" +
@@ -1375,7 +1412,8 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"9\n" +
 	"\vArtifactKey\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\xaa\t\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\x87\n" +
+	"\n" +
 	"\vQueryResult\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12&\n" +
@@ -1405,7 +1443,9 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\x14pending_restore_time\x18~ \x01(\x03R\x12pendingRestoreTime\x12;\n" +
 	"\fcell_classes\x18\x88\x04 \x03(\v2\x17.umbra.ledger.CellClassR\vcellClasses\x12\x1c\n" +
 	"\tgap_start\x18\x89\x04 \x01(\x03R\bgapStart\x12\x18\n" +
-	"\agap_end\x18\x8a\x04 \x01(\x03R\x06gapEndJ\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0fJ\x04\bz\x10~\"\xb3\x04\n" +
+	"\agap_end\x18\x8a\x04 \x01(\x03R\x06gapEnd\x12,\n" +
+	"\x11archived_sequence\x18\xd8\x04 \x01(\x04R\x10archivedSequence\x12-\n" +
+	"\x12is_archive_awaited\x18\xd9\x04 \x01(\bR\x10isArchiveAwaitedJ\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0fJ\x04\bz\x10~\"\xb3\x04\n" +
 	"\vCellSummary\x12*\n" +
 	"\x06record\x18\x01 \x01(\v2\x12.umbra.ledger.CellR\x06record\x125\n" +
 	"\btimeline\x18\x02 \x03(\v2\x19.umbra.shard.TimelineStepR\btimeline\x12\x1b\n" +

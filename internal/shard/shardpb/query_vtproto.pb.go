@@ -60,6 +60,30 @@ func (m *Query) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.AwaitsArchive {
+		i--
+		if m.AwaitsArchive {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x25
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.ConfirmsArchive {
+		i--
+		if m.ConfirmsArchive {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x25
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.IncludeJobs {
 		i--
 		if m.IncludeJobs {
@@ -759,6 +783,25 @@ func (m *QueryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsArchiveAwaited {
+		i--
+		if m.IsArchiveAwaited {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x25
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.ArchivedSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArchivedSequence))
+		i--
+		dAtA[i] = 0x25
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.GapEnd != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GapEnd))
@@ -1526,6 +1569,12 @@ func (m *Query) SizeVT() (n int) {
 	if m.IncludeJobs {
 		n += 3
 	}
+	if m.ConfirmsArchive {
+		n += 3
+	}
+	if m.AwaitsArchive {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2060,6 +2109,12 @@ func (m *QueryResult) SizeVT() (n int) {
 	}
 	if m.GapEnd != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.GapEnd))
+	}
+	if m.ArchivedSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ArchivedSequence))
+	}
+	if m.IsArchiveAwaited {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3080,6 +3135,46 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Kind = &Query_ReplacedTasks{ReplacedTasks: v}
+		case 600:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmsArchive", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ConfirmsArchive = bool(v != 0)
+		case 601:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsArchive", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsArchive = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4392,6 +4487,45 @@ func (m *QueryResult) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 600:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchivedSequence", wireType)
+			}
+			m.ArchivedSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArchivedSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 601:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsArchiveAwaited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsArchiveAwaited = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
