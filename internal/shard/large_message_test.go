@@ -81,5 +81,5 @@ func TestExpiryOfALargeSpecEndsNoWatch(t *testing.T) {
 		t.Errorf("the watch got %d transactions and the error %v, expected those of its task", len(result.Transactions), err)
 	}
 	unfiltered := &shardpb.WatchRequest{Tasks: &storepb.TaskFilter{}}
-	require.NoError(t, (&Replica{store: f.records}).scanFeed(t.Context(), unfiltered, &shardpb.WatchResult{}))
+	require.NoError(t, (&Replica{store: f.records, writtenFeedScans: semaphore.NewWeighted(1)}).scanFeed(t.Context(), unfiltered, &shardpb.WatchResult{}))
 }
