@@ -127,6 +127,12 @@ func (f *fixture) requeueDeferredTask(deadline time.Duration) *Call {
 	return call
 }
 
+// startUnadoptedInstance has the job's last cell use a granted epoch, after the task has succeeded.
+func (f *fixture) startUnadoptedInstance(sequence uint64, stateDigest string) {
+	f.getJob(2).Grants = Grants{ResetEpoch: 3}
+	f.events = append(f.events, JobEvent{TaskKey: jobKey, Version: Version{3, sequence}, Kind: JobStarted, Time: 45 * second, Cell: "p1-c0", StateDigest: stateDigest})
+}
+
 func (f *fixture) getJob(index int) *TaskRecord { return &f.job[index].Tasks[0] }
 
 func (f *fixture) getEvent(kind, cell string, version Version) *JobEvent {
@@ -205,6 +211,7 @@ func TestRequeueWithALaterDeadlineIsNoViolation(t *testing.T) {
 func TestCheckAcceptsValidHistories(t *testing.T) {
 	for name, change := range map[string]func(*fixture){
 		"unchanged":                        func(*fixture) {},
+		"granted epoch is not adopted":     func(f *fixture) { f.startUnadoptedInstance(2, "state-2") },
 		"reservation ends 5 s after a cut": func(f *fixture) { f.cutLimit(f.job[3].Received - GracePeriod) },
 		"limit rises within the commit's millisecond": func(f *fixture) {
 			f.limits = append(f.limits, &Limits{[]string{"p1-c0"}, Curve{{0, Load{200_000, 200_000}}, {20*second + 999*time.Microsecond, fullLimit}}})
@@ -343,6 +350,10 @@ var violatingHistories = []struct {
 	{RuleOutputMismatch, "skipped output", func(f *fixture) { f.getJob(2).Checkpoint.OutputCount = 3 }},
 	{RuleOutputMismatch, "output without a checkpoint", func(f *fixture) { f.getJob(3).Checkpoint.OutputCount = 3 }},
 	{RuleOutputMismatch, "repeated output", func(f *fixture) { f.getJob(2).Checkpoint.NewOutputs = f.getJob(1).Checkpoint.NewOutputs }},
+	{RuleUnissuedInstance, "two instances with one granted epoch", func(f *fixture) { f.startUnadoptedInstance(2, "state-2"); f.startUnadoptedInstance(2, "state-2") }},
+	{RuleWrongResume, "granted epoch from an older checkpoint", func(f *fixture) { f.startUnadoptedInstance(1, "state-1") }},
+	{RuleWrongResume, "granted epoch from an unknown version", func(f *fixture) { f.startUnadoptedInstance(9, "state-9") }},
+	{RuleWrongResume, "granted epoch from another state", func(f *fixture) { f.startUnadoptedInstance(2, "state-1") }},
 	{RuleWrongResume, "older checkpoint", func(f *fixture) { f.getEvent(JobStarted, "p1-c0", Version{2, 2}).Sequence = 1 }},
 	{RuleWrongResume, "other state", func(f *fixture) { f.getEvent(JobStarted, "p1-c0", Version{2, 2}).StateDigest = "state-1" }},
 	{RuleUnverifiedCopy, "target holds no copy", func(f *fixture) { f.getJob(2).Cell = "p1-c1" }},

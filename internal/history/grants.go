@@ -58,3 +58,26 @@ func (t *taskChecker) checkPartnerStart(start *JobEvent) {
 		}
 	}
 }
+
+// checkUnadoptedStart is checkStart for a granted epoch that the ledger has not adopted. Its cell may resume
+// from any version of the dispatched instance, but from none before the checkpoint that came with the grant.
+func (t *taskChecker) checkUnadoptedStart(grantor *Revision, start *JobEvent) {
+	sinceGrant := Interval{grantor.Time, start.Time}
+	first := findFirst(t.Events, func(event *JobEvent) bool { return event.Kind == JobStarted && event.Epoch == start.Epoch })
+	if first != start && !t.run.mayHaveLostData(start.Cell, sinceGrant) {
+		t.report(RuleUnissuedInstance, start.Time, "a second instance started under epoch %d", start.Epoch)
+	}
+	expected := Version{grantor.Epoch, start.Sequence}
+	recorded := findFirst(t.Revisions, func(revision *Revision) bool {
+		return revision.isGranting(start.Cell, start.Epoch) && revision.GetResumePoint().Sequence == start.Sequence
+	})
+	if recorded != nil {
+		expected = recorded.GetResumePoint().Version
+	}
+	captured := findFirst(t.Events, func(event *JobEvent) bool { return event.Kind == JobCaptured && event.Version == expected })
+	isUnknown := recorded == nil && captured == nil && len(t.run.End.Errors) == 0 && !t.run.mayHaveLostEvents(grantor.Cell, sinceGrant)
+	if start.Sequence < grantor.Checkpoint.Sequence || isUnknown || captured != nil && captured.StateDigest != start.StateDigest {
+		t.report(RuleWrongResume, start.Time, "epoch %d restored the state %q of sequence %d, which epoch %d has not saved since checkpoint %v",
+			start.Epoch, start.StateDigest, start.Sequence, grantor.Epoch, grantor.Checkpoint.Version)
+	}
+}

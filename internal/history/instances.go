@@ -184,8 +184,9 @@ func (t *taskChecker) checkSuccess(previous, revision *Revision) {
 // checkStart checks that the ledger issued the instance, and that it resumed from the resume point that came with its epoch.
 func (t *taskChecker) checkStart(start *JobEvent) {
 	issuer := t.findIssuer(start.Epoch)
-	if issuer == nil && t.findGrantor(start) != nil {
-		return // The ledger has not adopted the instance, which therefore commits nothing.
+	if grantor := t.findGrantor(start); issuer == nil && grantor != nil {
+		t.checkUnadoptedStart(grantor, start)
+		return
 	}
 	if issuer == nil || issuer.Cell != start.Cell {
 		t.report(RuleUnissuedInstance, start.Time, "an instance started on %s under epoch %d, which the ledger did not issue to that cell", start.Cell, start.Epoch)
