@@ -52,6 +52,16 @@ func (d *cellDisk) findIntactVersion(id uint64, content *ledgerpb.Content) *stor
 	return nil
 }
 
+// findVersion returns the last copy of content that was stored, intact or not, or nil.
+func (d *cellDisk) findVersion(id uint64, content *ledgerpb.Content) *storedVersion {
+	for _, version := range slices.Backward(d.objects[id]) {
+		if ledger.CompareVersions(version.content, content) == 0 {
+			return version
+		}
+	}
+	return nil
+}
+
 // hasConflict reports whether the disk has the version of content with other data, as after a rolled-back cell has reused a granted epoch.
 // A real store never replaces such a version (checkpoint.ErrConflict), and a real agent does not take it for content.
 func (d *cellDisk) hasConflict(id uint64, content *ledgerpb.Content) bool {
@@ -258,7 +268,7 @@ func newLabel(capture *core.Operation, result core.Result) *ledgerpb.StoredVersi
 	}
 	exit := proto.CloneOf(capture.Exit)
 	if exit != nil {
-		exit.Failure = cmp.Or(exit.Failure, result.Failure)
+		exit.Failure, exit.SuspectsCell = cmp.Or(exit.Failure, result.Failure), result.SuspectedCellFault != ""
 	}
 	return &ledgerpb.StoredVersion{
 		ObjectId: capture.ID, Tenant: capture.Task.Tenant, RequestId: capture.Task.RequestId, Exit: exit, FailedDependencyMask: ledger.EncodeFailedDependencies(capture.Task.Spec),

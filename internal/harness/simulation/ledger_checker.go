@@ -39,9 +39,9 @@ type ledgerChecker struct {
 	committedDigests map[string]bool
 	// stagedOutputs holds every output of any instance, by its digest.
 	stagedOutputs map[string]*umbrav1.Output
-	// exitedEpochs holds the epoch of each request's last success on a cell, and readEpochs those of its dependencies at the start of a dispatched stage.
-	exitedEpochs map[string]uint64
-	readEpochs   map[versionKey]map[string]uint64
+	// exitedResults holds the result tree of each request's last success on a cell, and readResults, by task id, those from which a dispatched stage has started.
+	exitedResults map[string]string
+	readResults   map[versionKey]map[uint64]string
 	// holders lists the cells that have stored a version and have not deleted it. A
 	// copy that a fault destroyed stays listed: the protocol is not to blame for it.
 	holders map[versionKey][]string
@@ -75,7 +75,7 @@ func getVersionKey(id uint64, content *ledgerpb.Content) versionKey {
 
 func newLedgerChecker(g *group, owners map[string]uint32) *ledgerChecker {
 	return &ledgerChecker{
-		exitedEpochs: map[string]uint64{}, readEpochs: map[versionKey]map[string]uint64{},
+		exitedResults: map[string]string{}, readResults: map[versionKey]map[uint64]string{},
 		allowedRequeues: map[string]int{}, cancelledAt: map[string]uint64{}, quotas: map[string]*ledgerpb.Quota{},
 		openCancellations: map[string]int{}, heldRequests: map[string]bool{}, approvedRequests: map[string]bool{},
 		group: g, owners: owners, revisions: map[uint64][]*ledgerpb.Task{}, taskIDs: map[string]uint64{}, liveTasks: map[uint64]*ledgerpb.Task{},
@@ -150,6 +150,9 @@ func (l *ledgerChecker) applyTransaction(transaction *ledgerpb.Transaction) {
 		l.checkBudget(l.cells[name])
 		l.checkMemory(name)
 		l.checkCapabilities(name)
+	}
+	if slices.ContainsFunc(transaction.Tasks, func(task *ledgerpb.Task) bool { return task.Spec.GetPipeline() != nil }) {
+		l.checkProducers()
 	}
 	l.checkRestoreEnd(transaction)
 	l.checkSavedWork()
@@ -292,6 +295,7 @@ func (l *ledgerChecker) applyTask(task *ledgerpb.Task) {
 		c.Failf("P1: request %s has the tasks %d and %d", task.RequestId, old.Id, task.Id)
 	case l.isReconciling():
 		// The ledger repeats lost changes, and adopts versions of earlier epochs. checkRestoreEnd checks the outcome.
+		l.checkAdoption(old, task)
 	case old != nil && !isLive(old) && !l.takeRequeue(old, task):
 		c.Failf("P1: task %d changed after it finished", task.Id)
 	case task.Revision != old.GetRevision()+1 || task.Epoch < old.GetEpoch():

@@ -10,7 +10,7 @@ import (
 )
 
 // backUpAndRestore takes a backup of the only shard. Up to 10 s later every server loses its disk, and the backup is restored.
-func (w *contentionWorkload) backUpAndRestore() {
+func (w *fleetWorkload) backUpAndRestore() {
 	backup := w.findLeader(0).machine.takeImage()
 	w.callLater("the loss of all servers", w.DrawDuration(0, 10*time.Second), func() {
 		w.Logf("FAULT loss of all servers")
@@ -21,13 +21,13 @@ func (w *contentionWorkload) backUpAndRestore() {
 		}
 		// An operator takes longer than any packet.
 		outage := w.DrawDuration(time.Second, 5*time.Second)
-		w.checker.recordFault(outage)
+		w.shards[0].recordOutage(outage)
 		w.callLater("a restore", outage, func() { w.restoreBackup(backup) })
 	})
 }
 
 // restoreBackup does to a simulated store what shard.Rebase does to a real one, and starts the servers.
-func (w *contentionWorkload) restoreBackup(backup image) {
+func (w *fleetWorkload) restoreBackup(backup image) {
 	shard, state, restored := w.shards[0], ledger.NewState(), &shardStore{}
 	restored.adoptImage(backup)
 	_, _ = restored.Load(func(records ledger.StoredRecords) { state.Load(records.Transaction) }) // The simulated store does not fail.
@@ -52,16 +52,23 @@ func (w *contentionWorkload) restoreBackup(backup image) {
 }
 
 // finishRestore repeats the operator's command until every cell has sent its inventory.
-func (w *contentionWorkload) finishRestore() {
+func (w *fleetWorkload) finishRestore() {
 	command := &ledgerpb.Command{Kind: &ledgerpb.Command_FinishRestore{FinishRestore: &ledgerpb.FinishRestoreCommand{}}}
 	w.execute(clientHost, w.shards[0], command, func(*ledgerpb.Result) {
-		w.checker.recordFault(0)
+		w.shards[0].recordOutage(0)
 		if w.shards[0].isReconciling() {
 			w.retryLater("the end of the restore", w.finishRestore)
 		} else {
 			w.activeFaultCount--
 		}
 	})
+}
+
+// recordOutage tells the contention checker, if there is one, that the servers are unavailable for duration.
+func (l *ledgerChecker) recordOutage(duration time.Duration) {
+	if l.contention != nil {
+		l.contention.recordFault(duration)
+	}
 }
 
 func (l *ledgerChecker) isReconciling() bool { return l.lostRecords != nil }
@@ -96,26 +103,4 @@ func (l *ledgerChecker) recordRaisedCounters(finished *ledgerpb.Task) {
 	if old := l.findTask(finished.GetRequestId()); l.restoreCount > 0 && old != nil && finished.Revision > old.Revision && finished.Status == old.Status {
 		l.recordTask(finished)
 	}
-}
-
-// checkRestoreEnd checks, if transaction ends the reconciliation, that each restored task has every output that the lost history had committed.
-func (l *ledgerChecker) checkRestoreEnd(transaction *ledgerpb.Transaction) {
-	if !slices.ContainsFunc(transaction.Settings, func(setting *ledgerpb.Setting) bool {
-		return setting.Key == ledger.ReconcilingKey && len(setting.Value) == 0
-	}) {
-		return
-	}
-	l.cluster.counters["restores finished"]++
-	for _, revisions := range listByKey(l.revisions) {
-		task := revisions[len(revisions)-1]
-		content, lost := task.Checkpoint.GetContent(), l.lostRecords[task.Id].GetCheckpoint().GetContent()
-		if !l.descendsFrom(content, lost) {
-			l.cluster.Failf("P3: the restore has lost the acknowledged checkpoint {%v} of %v", lost, taskSummary{task})
-		}
-		l.lastDigests[task.Id] = getLastDigest(content)
-		for digest := getLastDigest(content); digest != ""; digest = l.stagedOutputs[digest].Name {
-			l.committedDigests[digest] = true
-		}
-	}
-	l.lostRecords = nil
 }

@@ -2,6 +2,8 @@ package simulation
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -20,35 +22,45 @@ func (c *cell) injectPipelineInGap(time.Duration) func() {
 	} else {
 		c.announceGap(3*time.Second, 16*time.Second)
 	}
+	w.submitChain(c.platform)
+	return func() {}
+}
+
+// submitChain submits a pipeline of three stages for platform.
+func (w *fleetWorkload) submitChain(platform string) {
 	first := w.addRequest()
 	group, previous := fmt.Sprint("group-", first.key.RequestId), []*request(nil)
 	w.requests = append(w.requests, &request{key: submission.MakeGroupKey(first.key.Tenant, group)})
 	for _, stage := range []*request{first, w.addRequest(), w.addRequest()} {
 		stage.key.Tenant = first.key.Tenant
-		w.submitMember(stage, group, previous, c.platform)
+		w.submitMember(stage, group, previous, platform)
 		previous = []*request{stage}
 	}
-	return func() {}
 }
 
 // observeStageEvent notes which results a dispatched stage starts from.
 func (a *agent) observeStageEvent(event *umbrav1.JobEvent) {
 	l := a.cell.shard
+	id := l.taskIDs[event.RequestId]
 	if event.Kind == umbrav1.JobEventKind_JOB_EVENT_KIND_EXITED && event.ExitCode == 0 {
-		l.exitedEpochs[a.cell.name+event.RequestId] = event.Epoch
+		l.exitedResults[a.cell.name+event.RequestId] = ""
+		if version := a.cell.disk.findVersion(id, &ledgerpb.Content{Epoch: event.Epoch, Sequence: event.CheckpointVersion}); version != nil {
+			l.exitedResults[a.cell.name+event.RequestId] = string(version.content.ResultTree)
+		}
 	}
-	task := a.core.FindTask(l.taskIDs[event.RequestId])
+	task := a.core.FindTask(id)
 	if event.Kind != umbrav1.JobEventKind_JOB_EVENT_KIND_STARTED || len(task.GetDispatch().GetProducers()) == 0 {
 		return
 	}
-	readEpochs := map[string]uint64{}
+	readResults := map[uint64]string{}
 	for _, producer := range task.Dispatch.Producers {
-		name := l.revisions[producer.TaskId][0].RequestId
-		if readEpochs[name] = l.exitedEpochs[a.cell.name+name]; readEpochs[name] == 0 {
-			a.fleet.Failf("%s has started %v before the success of %s", a.cell.name, taskSummary{task}, name)
+		revisions := l.revisions[producer.TaskId]
+		tree, hasExited := l.exitedResults[a.cell.name+revisions[0].RequestId]
+		if readResults[producer.TaskId] = tree; !hasExited {
+			a.fleet.Failf("%s has started %v before the success of %s", a.cell.name, taskSummary{task}, revisions[0].RequestId)
 		}
 	}
-	l.readEpochs[versionKey{id: task.Id, epoch: event.Epoch}] = readEpochs
+	l.readResults[versionKey{id: task.Id, epoch: event.Epoch}] = readResults
 	a.fleet.counters["stages started on board"]++
 }
 
@@ -62,12 +74,34 @@ func (l *ledgerChecker) checkStage(old, task *ledgerpb.Task) {
 	if isCollecting(old) {
 		epoch = old.FencedInstance.Epoch
 	}
-	for _, name := range task.Spec.GetPipeline().GetDependsOn() {
-		readEpoch := l.readEpochs[versionKey{id: task.Id, epoch: epoch}][name]
-		if producer := l.findTask(name); readEpoch != 0 && (producer.Status != ledgerpb.Status_STATUS_SUCCEEDED || producer.Epoch != readEpoch) {
-			l.cluster.Failf("P3: %v commits, but has read epoch %d of %v", taskSummary{task}, readEpoch, taskSummary{producer})
-		} else if readEpoch != 0 && task.Status == ledgerpb.Status_STATUS_SUCCEEDED {
+	l.checkReadResults(task, epoch)
+}
+
+// checkReadResults checks the results from which the task's instance of epoch has started. During a restore, the lost history may have committed them.
+func (l *ledgerChecker) checkReadResults(task *ledgerpb.Task, epoch uint64) {
+	readResults := l.readResults[versionKey{id: task.Id, epoch: epoch}]
+	for _, id := range slices.Sorted(maps.Keys(readResults)) {
+		hasCommitted := func(producer *ledgerpb.Task) bool {
+			return producer.GetStatus() == ledgerpb.Status_STATUS_SUCCEEDED && string(producer.Checkpoint.GetContent().GetResultTree()) == readResults[id]
+		}
+		if producer := l.revisions[id][len(l.revisions[id])-1]; !hasCommitted(producer) && !hasCommitted(l.lostRecords[id]) {
+			l.cluster.Failf("P3: %v commits, but has read the result %q of %v", taskSummary{task}, readResults[id], taskSummary{producer})
+		} else if task.Status == ledgerpb.Status_STATUS_SUCCEEDED {
 			l.cluster.counters["stages committed behind their producers"]++
+		}
+	}
+}
+
+// checkProducers checks that no dispatched stage awaits an instance that has ended.
+func (l *ledgerChecker) checkProducers() {
+	for _, stage := range listByKey(l.liveTasks) {
+		if stage.Status != ledgerpb.Status_STATUS_STARTED || stage.Dispatch.GetEpoch() != stage.Epoch {
+			continue
+		}
+		for _, listed := range stage.Dispatch.Producers {
+			if producer := l.liveTasks[listed.TaskId]; producer.GetStatus() != ledgerpb.Status_STATUS_STARTED || producer.Epoch != listed.Epoch {
+				l.cluster.Failf("%v awaits epoch=%d of task %d, which has ended", taskSummary{stage}, listed.Epoch, listed.TaskId)
+			}
 		}
 	}
 }
