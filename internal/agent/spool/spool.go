@@ -79,7 +79,7 @@ func ListCells(dataDirectory string) (cells []string, err error) {
 	return cells, err
 }
 
-// Add copies content into the spool of cell, and returns once it is durable. If the spool has the same name and content already, only its request is replaced.
+// Add copies content into the spool of cell, and returns once it is durable. If the spool has the same name and content already, that entry gets the new request and the new copy, since its own may be damaged.
 func Add(dataDirectory, cell string, request *Request, content io.Reader) (Entry, error) {
 	directory := getDirectory(dataDirectory, cell)
 	partial, err := os.MkdirTemp(directory, partialPrefix)
@@ -97,8 +97,8 @@ func Add(dataDirectory, cell string, request *Request, content io.Reader) (Entry
 	key := sha256.Sum256(fmt.Appendf(nil, "%q %q %s", request.Tenant, request.Name, request.SHA256))
 	path := filepath.Join(directory, hex.EncodeToString(key[:16]))
 	if err = os.Rename(partial, path); errors.Is(err, os.ErrExist) {
-		err = errors.Join(os.Rename(filepath.Join(partial, requestFileName), filepath.Join(path, requestFileName)),
-			os.RemoveAll(filepath.Join(path, refusalFileName)), durable.SyncDirectory(path))
+		err = errors.Join(os.Rename(filepath.Join(partial, contentFileName), filepath.Join(path, contentFileName)),
+			os.Rename(filepath.Join(partial, requestFileName), filepath.Join(path, requestFileName)), os.RemoveAll(filepath.Join(path, refusalFileName)), durable.SyncDirectory(path))
 	}
 	return Entry(path), errors.Join(err, durable.SyncDirectory(directory))
 }

@@ -1,0 +1,24 @@
+package spool
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/kobalt-orbital/umbra/internal/base/require"
+)
+
+func TestRepeatedAddReplacesADamagedCopy(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, Create(directory, "p0-c0"))
+	addScene := func() Entry {
+		return require.Value(Add(directory, "p0-c0", &Request{Tenant: "a", Name: "scene"}, strings.NewReader("pixels")))
+	}
+	require.NoError(t, os.WriteFile(addScene().GetContentPath(), []byte("Pixels"), 0o600))
+
+	entry := addScene()
+
+	if content := require.Value(os.ReadFile(entry.GetContentPath())); string(content) != "pixels" {
+		t.Errorf("content = %q, expected the intact one", content)
+	}
+}
