@@ -115,6 +115,7 @@ that the code had when they were written. Packages are below `internal/`, except
 
 | Decision | Entry | Package | Status |
 | --- | --- | --- | --- |
+| A job's files are synced beside the capture of its result | [exit-sync](exit-sync.md) | `agent` | Current |
 | The next epoch commits a fenced job's result | [collecting-results](collecting-results.md) | `planner/liveness` | Current |
 | Failed copies blame the link | [crosslink-failures](crosslink-failures.md) | `planner/migration` | Current |
 | The agent has a pure core | [agent-core](agent-core.md) | `agent/core` | Current |

@@ -19,6 +19,7 @@ A file system that drops an overwrite in place without a reboot, and keeps the l
 - A power loss (`power-loss-while-storing-result`). When a program exits, its last writes may be only in memory, and no agent can recover them. Syncing them before the capture would write each output twice, and only shorten the window.
   A second attempt measured that with 512 MiB of output, three times each on a busy host. The capture alone took 0.7 to 1.9 s. A sync before it took 0.1 to 0.9 s, and both 1.3 to 2.1 s.
   It was not kept, since the window stays open. A result that was synced now also outlasts the [fence](collecting-results.md) that follows a power loss.
+  A third attempt was [kept](exit-sync.md), and shortens the window.
 - A kill between the exit and the record, while the sandbox ends and the directory is walked.
 
 **Tests.** `exec.TestAgentIsKilledBeforeResultIsStored`, on real processes, and `core.TestExitSurvivesACrashBeforeItsResultIsStored`. The first also passed once with a job in process mode.

@@ -82,6 +82,9 @@ func (w *workspace) captureVersion(ctx context.Context, operation *core.Operatio
 		if err := w.recordExit(ctx, operation); err != nil {
 			return err
 		}
+		if w.hasUnstoredResult {
+			defer w.startExitSync(ctx)()
+		}
 	}
 	partialOutputs, err := w.prepareResult(ctx, operation, result)
 	if err != nil {

@@ -28,8 +28,8 @@ const (
 	lateExitTimeout = 30 * time.Second
 )
 
-// exitRecord lets the next agent process store the result of a program that has exited. Neither
-// the record nor the job's files are synced, so it is valid only under the kernel that has cached them.
+// exitRecord lets the next agent process store the result of a program that has exited. Until
+// startExitSync has synced the record and the job's files, it is valid only under the kernel that has cached them.
 type exitRecord struct {
 	Version      int    `json:"version"`
 	KernelBootID string `json:"kernel_boot_id"`
@@ -60,6 +60,9 @@ func (w *workspace) recordExit(ctx context.Context, operation *core.Operation) (
 	if err := w.pauseInstance(ctx, operation.WorkDone); err != nil {
 		return err
 	}
+	if err := removeSyncMarker(w.directory); err != nil {
+		return err
+	}
 	err = w.writeExitRecord(operation.ExitedProgram)
 	if w.hasUnstoredResult = err == nil; err != nil {
 		c.agent.Logger.Warn("record exit", "cell", c.name, "id", w.taskID, "error", err)
@@ -73,10 +76,17 @@ func (w *workspace) recordLateExit() error {
 	w.awaitEndedProgram()
 	var program *core.ExitedProgram
 	w.cell.applyInput(func(int64) { program = w.cell.core.FindExitedProgram(w.taskID) })
-	if program == nil || w.hasUnstoredResult {
-		return nil
+	if program != nil && !w.hasUnstoredResult {
+		if err := w.recordExit(context.Background(), &core.Operation{Task: w.job.Task, WorkDone: program.Exit.WorkDone, ExitedProgram: program}); err != nil {
+			return err
+		}
 	}
-	return w.recordExit(context.Background(), &core.Operation{Task: w.job.Task, WorkDone: program.Exit.WorkDone, ExitedProgram: program})
+	if w.hasUnstoredResult { // A reboot may follow.
+		ctx, cancel := context.WithTimeout(context.Background(), lateExitTimeout)
+		defer cancel()
+		w.syncExit(ctx, func(string) bool { return true })
+	}
+	return nil
 }
 
 // awaitEndedProgram waits for the exit of a program whose command has ended. Its sandbox closes in between, which takes seconds for many files.
@@ -135,13 +145,14 @@ func sumFileSizes(directory string) (byteCount int64) {
 // result, and adds them to config. No instance outlives its agent, so it removes the others.
 func (c *cell) recoverWorkspaces(config *core.Config) (err error) {
 	entries, _ := os.ReadDir(c.getJobsDirectory()) // A cell that has run no job lacks the directory.
+	bootID, _ := readKernelBootID()                // Without it, only a synced record is valid.
 	for _, entry := range entries {
 		directory := filepath.Join(c.getJobsDirectory(), entry.Name())
 		if task := c.reopenStoredResult(directory, config.Exits); task != nil {
 			config.ResultOwners = append(config.ResultOwners, task)
 			continue
 		}
-		record, openErr := readExitRecord(directory)
+		record, openErr := readExitRecord(directory, string(bootID))
 		if openErr == nil && !slices.ContainsFunc(config.Exits, record.isSupersededBy) {
 			if openErr = c.reopenWorkspace(record); openErr == nil {
 				config.ExitedPrograms = append(config.ExitedPrograms, record.Program)
@@ -163,19 +174,18 @@ func removeExitRecord(directory string) {
 	_ = os.Remove(filepath.Join(directory, exitRecordName)) // The removal of the directory reports a failure.
 }
 
-// readExitRecord returns the record in a workspace's directory, or an error unless it is valid.
-func readExitRecord(directory string) (record exitRecord, err error) {
+// readExitRecord returns the record in a workspace's directory, or an error unless it is valid under the kernel with bootID.
+func readExitRecord(directory, bootID string) (record exitRecord, err error) {
 	encoded, err := os.ReadFile(filepath.Join(directory, exitRecordName))
 	if err != nil {
 		return record, err
 	}
-	bootID, err := readKernelBootID()
-	switch err = errors.Join(err, json.Unmarshal(encoded, &record)); {
+	switch err = json.Unmarshal(encoded, &record); {
 	case err != nil:
 		return record, err
 	case record.Version != exitRecordFormatVersion || record.Program == nil || record.Program.Task.GetSpec() == nil || record.Program.Exit.GetInstance() == nil:
 		return record, fmt.Errorf("%s is no record of format version %d", exitRecordName, exitRecordFormatVersion)
-	case record.KernelBootID != string(bootID):
+	case record.KernelBootID != bootID && !isExitSynced(directory, encoded):
 		return record, errors.New("the host has restarted, and may have lost the job's last writes")
 	}
 	if stateBytes := sumFileSizes(locateDirectories(directory).StateDirectory); stateBytes != record.StateBytes {

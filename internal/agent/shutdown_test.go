@@ -70,7 +70,7 @@ func testLateExit(t *testing.T, endProgram func(*scriptedProgram)) {
 	endProgram(p)
 	require.NoError(t, c.removeWorkspaces())
 
-	if record, err := readExitRecord(w.directory); err != nil || record.Program.Task.Epoch != task.Epoch {
+	if record, err := readExitRecord(w.directory, string(require.Value(readKernelBootID()))); err != nil || record.Program.Task.Epoch != task.Epoch {
 		t.Errorf("record = %v, error = %v, expected the exit of epoch %d", record, err, task.Epoch)
 	}
 }
