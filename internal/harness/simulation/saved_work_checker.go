@@ -166,16 +166,40 @@ func (l *ledgerChecker) isDiscarded(work *savedWork, end *instanceEnd) bool {
 	return isLive(task)
 }
 
+// isDispatched reports whether the ledger has let the work's instance run out of contact.
+func (l *ledgerChecker) isDispatched(work *savedWork) bool {
+	return slices.ContainsFunc(l.revisions[work.record.Instance.TaskId], func(task *ledgerpb.Task) bool {
+		return task.Epoch == work.dispatchedEpoch && ledger.GetDispatch(task) != nil
+	})
+}
+
+// couldDeliver reports whether record shows the cell as connected and sound, with the agent that has its disk.
+func (c *cell) couldDeliver(record *ledgerpb.Cell) bool {
+	return record.GetLiveness() == ledgerpb.Liveness_LIVENESS_CONNECTED && record.Quarantine == nil && record.Agent.Address == c.name
+}
+
+// mayRecompute reports whether end may run the job again instead of waiting for the work.
+func (l *ledgerChecker) mayRecompute(work *savedWork, end *instanceEnd) bool {
+	if l.isDispatched(work) {
+		return false
+	}
+	if work.point == nil && !isLive(end.task) {
+		return work.record.ExitedAt > end.ledgerTime
+	}
+	return work.savedAt > end.committedAt || !work.cell.couldDeliver(end.cells[work.cell.name])
+}
+
 func (l *ledgerChecker) reportDiscard(work *savedWork, end *instanceEnd) {
+	if l.mayRecompute(work, end) {
+		l.cluster.counters["saved work recomputed: "+work.getKind()]++
+		return
+	}
 	outcome := end.task.Status.String()
 	if ledger.IsStarted(end.task) && end.task.Epoch == ledger.GetGrantedEpoch(end.old, end.task.Cell) {
 		outcome = "ADOPTED"
 	}
-	isDispatched := slices.ContainsFunc(l.revisions[end.task.Id], func(task *ledgerpb.Task) bool {
-		return task.Epoch == work.dispatchedEpoch && ledger.GetDispatch(task) != nil
-	})
-	class := fmt.Sprintf("discarded %s: %s dispatched=%t claimed=%t saved_first=%t %v", work.getKind(), outcome, isDispatched, work.epoch != work.dispatchedEpoch,
-		work.savedAt <= end.committedAt, end.cells[work.cell.name].GetLiveness())
+	class := fmt.Sprintf("discarded %s: %s dispatched=%t claimed=%t saved_first=%t %v sound=%t", work.getKind(), outcome, l.isDispatched(work), work.epoch != work.dispatchedEpoch,
+		work.savedAt <= end.committedAt, end.cells[work.cell.name].GetLiveness(), work.cell.couldDeliver(end.cells[work.cell.name]))
 	l.cluster.counters[class]++
 	l.cluster.Logf("%s: %s saved it under epoch %d at %v, and at %v the ledger committed %v", class, work.cell.name, work.epoch, work.savedAt, end.committedAt, taskSummary{end.task})
 }
