@@ -12,3 +12,6 @@
 `TestJobsThatLoseTheirOverrunsFinishInSequence` had passed through the bug too. Without the doubling, each job needed 7 instances instead of the allowed 4; doubling the bare run time gave 5, and doubling it with the overrun's grace of 1 s gives 4.
 
 **Test.** `TestJobThatForbidsSuspensionRestartsIfItsExtensionDoesNotFit`, `TestJobThatForbidsSuspensionRestartsAfterALateRequestForAnExtension`, `TestJobThatForbidsSuspensionSavesBeforeItLosesItsPower` and the simulation's `checkSpec`.
+
+**Regressions of the first fix,** from a sweep of the save workload. In seed 9100292, a job in automatic mode was saved and restarted three times, each time with seconds of power left; only a job that needs
+its stop signal now saves early. In seed 9100727, an extension had consumed the stop reserve, so the job lost its work; an extension now ends a grace period before its profile (`keepStopReserve`).

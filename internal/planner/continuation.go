@@ -38,14 +38,15 @@ func (p *Planner) retryStartedTask(now int64, old *ledgerpb.Task) {
 }
 
 // evictUninterruptibleJob gives old, a started task that no profile can cover, an eviction if it forbids suspension and has
-// none. Its job then saves before its profile ends, or at once if that has ended. It reports whether it has replaced the record.
+// none. A job that needs its stop signal then saves before its profile ends, and any other after that. It reports whether it has replaced the record.
 func (p *Planner) evictUninterruptibleJob(now int64, old *ledgerpb.Task) bool {
-	if !old.Spec.ForbidSuspension || old.Eviction != nil || ledger.HasJobExited(old) || lifecycle.ComputeUncoveredWork(old) == 0 {
+	hasPower := lifecycle.GetReservationEnd(old) > now
+	if !old.Spec.ForbidSuspension || old.Eviction != nil || ledger.HasJobExited(old) || lifecycle.ComputeUncoveredWork(old) == 0 || hasPower && !ledger.SavesOnStopSignal(old) {
 		return false
 	}
 	task := lifecycle.CopyTask(old)
 	expiry := preemption.Claim{Cause: preemption.CauseExpiry, Report: p.findBlockingCause(now, task, p.fleet.cells.Get(task.Cell), false)}
-	if lifecycle.GetReservationEnd(task) > now {
+	if hasPower {
 		preemption.RecordClaim(now, task, expiry)
 	} else {
 		preemption.WithdrawPower(now, task, expiry)
@@ -125,6 +126,9 @@ func (p *Planner) continueTask(now int64, task *ledgerpb.Task, level preemption.
 		p.scratch.retainLastPlan()
 		plan = p.delayPlanForSaves(now, plan, task, level)
 		profile, displaced = plan.Incoming, plan.ListRevisions()
+	}
+	if !keepStopReserve(now, task, profile) {
+		return nil, false
 	}
 	lifecycle.ReplaceProfile(now, task, profile)
 	task.ExtendedAt = now

@@ -212,7 +212,7 @@ func (p *Planner) followEviction(now int64, task *ledgerpb.Task) bool {
 		}
 		retry = now + minRetryDelay
 	}
-	if end := lifecycle.GetReservationEnd(task); end > now && (task.Spec.Exec != nil || task.Eviction != nil) {
+	if end := lifecycle.GetReservationEnd(task); end > now && (task.Spec.Exec != nil || task.Eviction != nil || task.Spec.ForbidSuspension) {
 		retry = min(retry, end)
 	}
 	if w := p.backlog.waiters[task.Id]; retry < w.retry.getKey() {

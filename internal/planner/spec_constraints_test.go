@@ -98,6 +98,23 @@ func TestJobThatForbidsSuspensionSavesBeforeItLosesItsPower(t *testing.T) {
 	expectEqual(t, "phase a grace period before the end of its profile", s.tasks["job"].Phase, ledger.PhaseSaving)
 }
 
+func TestExtensionLeavesAJobThatForbidsSuspensionItsGracePeriod(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.hasManualExits = true
+	job := s.submit("job", 1000, 5*second, hour, asProgram, withLongMaxDuration, withoutSuspension, withGracePeriod(2*second))
+	end := s.now + 10_500
+	s.submit("next", 1500, 9*second, 21*second, asCritical, withoutSuspension, startingAt(end))
+
+	for s.now < end-2*second && s.tasks["job"].Move == nil {
+		if s.advance(50); lifecycle.ComputeRemainingWork(s.now, s.tasks["job"]) == 0 {
+			s.execute(s.newProgressCommand(job, ledger.ComputeTotalWork(s.tasks["job"])))
+		}
+	}
+
+	expectEqual(t, "has an extension", s.tasks["job"].ExtraWork > 0 && lifecycle.GetReservationEnd(s.tasks["job"]) == end, true)
+	expectEqual(t, "phase a grace period before the end of its profile", s.tasks["job"].Phase, ledger.PhaseSaving)
+}
+
 func TestRepeatedDecisionIsRefused(t *testing.T) {
 	s := newTestShard(t, 1, 1)
 	s.submit("producer", 100, minute, hour, dependingOn())
