@@ -7,14 +7,9 @@ import (
 	"io"
 	"os"
 	"path"
-	"slices"
 	"strings"
 
-	"github.com/google/go-containerregistry/pkg/authn"
 	"github.com/google/go-containerregistry/pkg/name"
-	oci "github.com/google/go-containerregistry/pkg/v1"
-	"github.com/google/go-containerregistry/pkg/v1/partial"
-	"github.com/google/go-containerregistry/pkg/v1/remote"
 	"github.com/google/go-containerregistry/pkg/v1/tarball"
 	"github.com/spf13/cobra"
 
@@ -113,57 +108,12 @@ func (i artifactImport) importImage(ctx context.Context, source string) (*umbrav
 	if err != nil {
 		return nil, newUsageError("%v", err)
 	}
-	image, err := selectImage(ctx, reference, oci.Platform{OS: "linux", Architecture: cmp.Or(i.architecture, defaultImageArchitecture)})
-	if err == nil {
-		err = checkImage(image, oci.Platform{OS: "linux", Architecture: i.architecture})
-	}
+	image, err := selectImage(ctx, reference, i.architecture)
 	if err != nil {
 		return nil, fmt.Errorf("read image %s: %w", source, err)
 	}
 	i.name = cmp.Or(i.name, path.Base(reference.Context().RepositoryStr())+"-"+strings.TrimPrefix(reference.Identifier(), "sha256:"))
 	return i.uploadSpooled(ctx, func(writer io.Writer) error { return tarball.Write(reference, image, writer) })
-}
-
-// selectImage returns the image of reference or, if that is an index, its image for platform.
-// Like a cell, it takes the lowest variant of the processor, which runs on all others.
-func selectImage(ctx context.Context, reference name.Reference, platform oci.Platform) (oci.Image, error) {
-	descriptor, err := remote.Get(reference, remote.WithContext(ctx), remote.WithAuthFromKeychain(authn.DefaultKeychain), remote.WithPlatform(platform))
-	if err != nil {
-		return nil, err
-	}
-	if !descriptor.MediaType.IsIndex() {
-		return descriptor.Image()
-	}
-	index, err := descriptor.ImageIndex()
-	if err != nil {
-		return nil, err
-	}
-	candidates, err := partial.FindManifests(index, func(child oci.Descriptor) bool {
-		return child.MediaType.IsImage() && child.Platform != nil && child.Platform.Satisfies(platform)
-	})
-	if err != nil || len(candidates) == 0 {
-		return descriptor.Image() // It also searches nested indexes and images without a platform.
-	}
-	return index.Image(slices.MinFunc(candidates, func(a, b oci.Descriptor) int { return cmp.Compare(a.Platform.Variant, b.Platform.Variant) }).Digest)
-}
-
-// checkImage fails if image is another kind of OCI artifact, or is built for another platform.
-func checkImage(image oci.Image, platform oci.Platform) error {
-	manifest, err := image.Manifest()
-	if err != nil {
-		return err
-	}
-	if !manifest.Config.MediaType.IsConfig() {
-		return fmt.Errorf("its configuration has the media type %q, expected that of a container image", manifest.Config.MediaType)
-	}
-	config, err := image.ConfigFile()
-	if err != nil {
-		return err
-	}
-	if config.OS != "" && !config.Platform().Satisfies(platform) {
-		return fmt.Errorf("it is built for %s, expected %s", config.Platform(), platform)
-	}
-	return nil
 }
 
 // uploadSpooled uploads what writeContent produces. That takes a temporary file, since an upload begins with the size and the digest.

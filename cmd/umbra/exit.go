@@ -41,6 +41,14 @@ type exitError struct {
 func (e exitError) ExitCode() int { return e.exitCode }
 func (e exitError) Unwrap() error { return e.error }
 
+// jobExitError has the exit status of a job, to which the meanings in exitCodeHelp do not apply.
+type jobExitError struct{ exitError }
+
+func isJobExit(err error) bool {
+	_, isFound := errors.AsType[jobExitError](err)
+	return isFound
+}
+
 func newUsageError(format string, arguments ...any) error {
 	return exitError{fmt.Errorf(format, arguments...), exitUsage}
 }
@@ -103,7 +111,7 @@ var statusPrefixPattern = regexp.MustCompile(`rpc error: code = \w+ desc = `)
 
 // describeError returns the message of err without gRPC's framing.
 func describeError(err error) string {
-	if classifyError(err) == exitInterrupted {
+	if classifyError(err) == exitInterrupted && !isJobExit(err) {
 		return "interrupted"
 	}
 	return statusPrefixPattern.ReplaceAllString(err.Error(), "")

@@ -34,7 +34,7 @@ func runCommand(ctx context.Context, arguments []string, stdin io.Reader, stdout
 		}
 	}
 	exitCode := getExitCode(err)
-	if exitCode == exitUsage {
+	if exitCode == exitUsage && !isJobExit(err) {
 		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", command.CommandPath())
 	}
 	return exitCode

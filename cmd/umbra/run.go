@@ -20,6 +20,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/cmd/umbra/internal/taskfile"
 )
 
@@ -29,6 +30,8 @@ const (
 	// defaultRunSlack is the default deadline, less the duration.
 	defaultRunSlack     = 24 * time.Hour
 	cancellationTimeout = 15 * time.Second
+	// runOutageTimeout is for how long the command waits for a cluster that does not answer, once its task exists.
+	runOutageTimeout = 2 * time.Minute
 )
 
 func newRunCommand() *cobra.Command {
@@ -72,31 +75,36 @@ has 100W besides the draw of its devices, for 10m, with a day to spare before th
 			}
 			request.Spec.Inputs = append(request.Spec.Inputs, &umbrav1.Input{Artifact: name, Path: filepath.ToSlash(path)})
 		}
-		// Without a handler, these signals end the process and leave the task running. nohup ignores SIGHUP.
-		signals := []os.Signal{syscall.SIGPIPE}
-		if !signal.Ignored(syscall.SIGHUP) {
-			signals = append(signals, syscall.SIGHUP)
-		}
-		ctx, stop := signal.NotifyContext(command.Context(), signals...)
-		defer stop()
-		command.SetContext(ctx)
-		task, droppedBytes, err := followNewTask(command, cluster, request)
-		if err != nil {
-			// The task of a refused submission belongs to another command.
-			if code := status.Code(err); code != codes.AlreadyExists && code != codes.InvalidArgument {
-				cancelAbandonedTask(command, cluster, request.RequestID)
-			}
-			return err
-		}
-		if task.State != umbrav1.TaskState_TASK_STATE_SUCCEEDED {
-			return newRunError(task)
-		}
-		if err := downloadAsNewFiles(ctx, cluster, task.RequestId); err != nil || droppedBytes == 0 {
-			return err
-		}
-		return fmt.Errorf("task %q succeeded, but %d bytes of its standard output are missing; write large results to an --output file", task.RequestId, droppedBytes)
+		return runTask(command, cluster, request)
 	})
 	return command
+}
+
+// runTask is followNewTask, and cancels the task after a signal or a write to a closed pipe. No other failure does, since the job is healthy.
+func runTask(command *cobra.Command, cluster *connection, request *taskfile.Task) error {
+	// With a handler, a write to a closed pipe fails instead of ending the process. The signal itself means nothing, since a closed socket raises it too.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	ctx, interrupt := context.WithCancel(command.Context())
+	defer interrupt()
+	if !signal.Ignored(syscall.SIGHUP) { // nohup ignores it.
+		var stop context.CancelFunc
+		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
+		defer stop()
+	}
+	command.SetContext(ctx)
+	result := make(chan error, 1)
+	go func() { result <- followNewTask(command, cluster, request, interrupt) }() // A write to a full pipe cannot be cancelled.
+	var err error
+	select {
+	case err = <-result:
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	if err != nil && ctx.Err() != nil {
+		cancelAbandonedTask(command, cluster, request.RequestID)
+		return ctx.Err()
+	}
+	return err
 }
 
 // downloadAsNewFiles writes a task's outputs to the present directory. A file that already has the right
@@ -169,27 +177,46 @@ func uploadByContent(ctx context.Context, cluster *connection, path string) (nam
 	return name, err
 }
 
-// followNewTask submits request, prints its logs, and returns the finished task. droppedBytes counts
-// the standard output that the cell discarded before it was read.
-func followNewTask(command *cobra.Command, cluster *connection, request *taskfile.Task) (task *umbrav1.Task, droppedBytes int64, err error) {
-	tasks, err := submitTasks(command, cluster, []*taskfile.Task{request})
+// followNewTask submits request, prints its logs, and downloads its outputs. It calls interrupt if it cannot print because a pipe is closed.
+func followNewTask(command *cobra.Command, cluster *connection, request *taskfile.Task, interrupt func()) error {
+	requests := []*taskfile.Task{request}
+	tasks, err := submitTasks(command, cluster, requests)
 	if err != nil {
-		return nil, 0, err
+		return markUnsafeRetry(requests, err)
 	}
 	if tasks[0].State == umbrav1.TaskState_TASK_STATE_REJECTED {
-		return tasks[0], 0, nil
+		return newRunError(tasks[0])
 	}
-	printPiece := func(piece *umbrav1.ReadLogsResponse) error {
+	follower := *cluster
+	if follower.Client, err = client.New(cluster.config, client.Options{Token: cluster.token, RetryTimeout: runOutageTimeout}); err != nil {
+		return err
+	}
+	defer follower.Close()
+	ctx, task, droppedBytes := command.Context(), tasks[0], int64(0)
+	err = follower.ReadLogs(ctx, cluster.tenant, request.RequestID, true, func(piece *umbrav1.ReadLogsResponse) error {
+		// droppedBytes counts the standard output that the cell discarded before it was read.
 		if piece.Stream == umbrav1.LogStream_LOG_STREAM_STDOUT {
 			droppedBytes += piece.DroppedBytes
 		}
-		return printLogPiece(command, piece)
+		err := printLogPiece(command, piece)
+		if errors.Is(err, syscall.EPIPE) {
+			interrupt()
+		}
+		return err
+	})
+	if err == nil {
+		task, err = follower.Wait(ctx, cluster.tenant, request.RequestID, nil)
 	}
-	if err := cluster.ReadLogs(command.Context(), cluster.tenant, request.RequestID, true, printPiece); err != nil {
-		return nil, 0, err
+	switch {
+	case err != nil:
+		return markUnsafeRetry(requests, fmt.Errorf("task %q was not cancelled, and 'umbra task logs --follow' follows it again: %w", request.RequestID, err))
+	case task.State != umbrav1.TaskState_TASK_STATE_SUCCEEDED:
+		return newRunError(task)
 	}
-	task, err = cluster.Wait(command.Context(), cluster.tenant, request.RequestID, nil)
-	return task, droppedBytes, err
+	if err := downloadAsNewFiles(ctx, &follower, task.RequestId); err != nil || droppedBytes == 0 {
+		return markUnsafeRetry(requests, err)
+	}
+	return fmt.Errorf("task %q succeeded, but %d bytes of its standard output are missing; write large results to an --output file", task.RequestId, droppedBytes)
 }
 
 func cancelAbandonedTask(command *cobra.Command, cluster *connection, requestID string) {
@@ -210,7 +237,7 @@ func newRunError(task *umbrav1.Task) error {
 	case umbrav1.TaskState_TASK_STATE_FAILED:
 		message += ": " + cmp.Or(task.Failure, fmt.Sprint("exit status ", task.GetExitCode()))
 		if code := task.GetExitCode(); 0 < code && code < 256 {
-			return exitError{errors.New(message), int(code)}
+			return jobExitError{exitError{errors.New(message), int(code)}}
 		}
 	}
 	return exitError{errors.New(message), exitTaskFailed}

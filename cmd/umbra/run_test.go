@@ -2,7 +2,9 @@ package main
 
 import (
 	"bufio"
+	"context"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -22,6 +24,10 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster/clustertest"
 )
 
+type failingWriter struct{ err error }
+
+func (w failingWriter) Write([]byte) (int, error) { return 0, w.err }
+
 func TestRunBehavesLikeLocalCommand(t *testing.T) {
 	sandboxtest.SkipIfUnavailable(t, sandbox.Probe(false, nil))
 	t.Setenv("UMBRA_CONFIG", clustertest.Start(t, devcluster.NewShape(1, 1)).ConfigPath)
@@ -33,6 +39,12 @@ func TestRunBehavesLikeLocalCommand(t *testing.T) {
 		result := executeCommand(t, "", "run", "--", "sh", "-c", "echo result; echo warning >&2; exit 42")
 		if result.exitCode != 42 || result.stdout != "result\n" || !strings.HasPrefix(result.stderr, "warning\n") {
 			t.Errorf("result = %+v, expected the job's streams and exit status 42", result)
+		}
+		for _, exitCode := range []int{exitUsage, exitInterrupted} {
+			result := executeCommand(t, "", "run", "--", "sh", "-c", fmt.Sprint("exit ", exitCode))
+			if result.exitCode != exitCode || !strings.Contains(result.stderr, "FAILED") || strings.Contains(result.stderr, "--help") {
+				t.Errorf("result = %+v, expected only the failure of the task, and exit status %d", result, exitCode)
+			}
 		}
 		expectCommand(t, "run --power 1MW -- true", exitTaskFailed, "too large")
 	})
@@ -60,6 +72,47 @@ func TestRunBehavesLikeLocalCommand(t *testing.T) {
 		require.NoError(t, exec.CommandContext(t.Context(), "sh", "-c", pipeline).Run())
 
 		expectCommand(t, "task get piped", 0, "CANCELLED")
+	})
+	t.Run("signal cancels while the pipe is full", func(t *testing.T) {
+		ctx, interrupt := context.WithCancel(t.Context())
+		reader, stdout := io.Pipe()
+		defer reader.Close()
+		go func() {
+			_, _ = reader.Read(make([]byte, 1)) // The rest of the write stays blocked.
+			interrupt()
+		}()
+
+		exitCode := runCommand(ctx, []string{"run", "--id", "blocked", "--", "sh", "-c", "echo started; sleep 3000"}, nil, stdout, io.Discard)
+
+		if exitCode != exitInterrupted {
+			t.Errorf("exit code = %d, expected %d", exitCode, exitInterrupted)
+		}
+		expectCommand(t, "task get blocked", 0, "CANCELLED")
+	})
+	t.Run("SIGPIPE of a socket does not cancel", func(t *testing.T) {
+		command := exec.CommandContext(t.Context(), binary, "run", "--", "sh", "-c", "echo started; sleep 2")
+		stdout := bufio.NewReader(require.Value(command.StdoutPipe()))
+		require.NoError(t, command.Start())
+		require.Value(stdout.ReadString('\n'))
+
+		require.NoError(t, command.Process.Signal(syscall.SIGPIPE))
+
+		require.NoError(t, command.Wait())
+	})
+	t.Run("other failure neither cancels nor invites a second run", func(t *testing.T) {
+		for flags, expectedCode := range map[string]int{"--id outage": exitUnavailable, "--group unnamed": exitFailure} {
+			var stderr strings.Builder
+			// This error ends the stream of logs at once, with the exit code of an outage.
+			stdout := failingWriter{context.DeadlineExceeded}
+
+			exitCode := runCommand(t.Context(), append(strings.Fields("run "+flags+" -- sh -c"), "echo started; sleep 3000"), nil, stdout, &stderr)
+
+			if exitCode != expectedCode || !strings.Contains(stderr.String(), "was not cancelled") {
+				t.Errorf("%s: exit code = %d with stderr %q, expected %d", flags, exitCode, stderr.String(), expectedCode)
+			}
+		}
+		expectCommand(t, "task get outage", 0, "RUNNING")
+		expectCommand(t, "task list --group unnamed", 0, "RUNNING")
 	})
 	t.Run("truncated standard output fails", func(t *testing.T) {
 		arguments := []string{"run", "--id", "verbose", "--", "head", "-c", "20000000", "/dev/zero"}

@@ -23,6 +23,26 @@ if __name__ == "__main__":
         print(list(executor.map(compute_square, range(4))))
 """
 
+# It has a module with the name of one of the standard library, and edits both of its modules.
+EDITING_PROGRAM = """
+import pathlib, sys, umbra
+FACTOR = int(sys.argv[1])
+def scale(number):
+    return FACTOR * number
+if __name__ == "__main__":
+    import late, statistics
+    with umbra.Client.from_config() as client, umbra.Executor(client, max_workers=1, power_watts=50) as executor:
+        futures = [executor.submit(statistics.mean, [1, 2]) for _ in range(2)]
+        for module in (late, statistics):
+            pathlib.Path(module.__file__).write_text("def mean(values): return 'edited'")
+        futures += [executor.submit(statistics.mean, [1, 2]), executor.submit(sorted, [1, 2], key=scale)]
+        print([future.result() for future in futures])
+        try:
+            executor.submit(late.mean, [1, 2])
+        except RuntimeError as error:
+            print(error)
+"""
+
 
 class ExecutorTest(unittest.TestCase):
     def setUp(self) -> None:
@@ -65,6 +85,19 @@ class ExecutorTest(unittest.TestCase):
             self.assertIsNone(executor.submit(os.chdir, "/tmp").result())
         with umbra.Executor(self.client, duration=timedelta(days=2)) as executor:
             self.assertEqual(executor.submit(abs, -1).result(), 1)
+
+    @unittest.skipUnless(Path("/usr/bin/python3").exists() or os.environ.get("CI") == "true", "jobs have no Python")
+    def test_tasks_run_the_code_that_was_submitted(self) -> None:
+        (script := self.directory / "editing.py").write_text(EDITING_PROGRAM)
+        for name in ("late.py", "statistics.py"):
+            (self.directory / name).write_text("def mean(values): return 'own'")
+        environment = os.environ | {"PYTHONPATH": str(Path(umbra.__file__).parents[1])}
+
+        output = subprocess.check_output([sys.executable, script, "-1"], env=environment, text=True)
+
+        results, error = output.splitlines()
+        self.assertEqual(results, "['own', 'own', 'own', [2, 1]]")
+        self.assertIn("late.py has changed since it was imported", error)
 
     def test_keywords_override_tenant_defaults(self) -> None:
         def update_defaults(defaults: dict[str, object]) -> None:

@@ -19,22 +19,32 @@ from typing import Any, ParamSpec, TypeVar
 
 from umbra._client import Client
 from umbra._model import TaskSpec, TaskState
+from umbra._module_source import pickle_with_sources
 
 Parameters = ParamSpec("Parameters")
 Result = TypeVar("Result")
 
-# As in multiprocessing, the main module runs under another name, so that its guard holds.
+# The arguments name the modules that were sent along, which precede all others of their names.
+# As in multiprocessing, the main module runs under another name, so that its guard holds, and sees the same sys.argv.
 JOB_PROGRAM = """
 import importlib.util, pickle, sys, traceback
-if name := sys.argv[1]:
-    sys.path.append("/umbra/inputs/umbra-client.zip")
-    alias = "__mp_main__" if name == "__main__" else name
-    spec = importlib.util.spec_from_file_location(alias, "/umbra/inputs/umbra-module.py")
-    sys.modules[name] = sys.modules[alias] = module = importlib.util.module_from_spec(spec)
+paths = {name: f"/umbra/inputs/umbra-module-{index}.py" for index, name in enumerate(sys.argv[1:])}
+call_file = open("/umbra/inputs/umbra-call", "rb")
+sys.argv = pickle.load(call_file)
+class SentModuleFinder:
+    def find_spec(name, *_):
+        path = paths.get("__main__" if name == "__mp_main__" else name)
+        return path and importlib.util.spec_from_file_location(name, path)
+sys.path.append("/umbra/inputs/umbra-client.zip")
+sys.meta_path.insert(0, SentModuleFinder)
+for name in paths.keys() - {"__main__"}:
+    sys.modules.pop(name, None)
+if "__main__" in paths:
+    spec = SentModuleFinder.find_spec("__mp_main__")
+    sys.modules["__main__"] = sys.modules["__mp_main__"] = module = importlib.util.module_from_spec(spec)
     spec.loader.exec_module(module)
 try:
-    with open("/umbra/inputs/umbra-call", "rb") as file:
-        outcome = pickle.dumps((pickle.load(file)(), None))
+    outcome = pickle.dumps((pickle.load(call_file)(), None))
 except Exception as error:
     traceback.print_exc()
     outcome = pickle.dumps((None, error))
@@ -47,8 +57,8 @@ class Executor(ThreadPoolExecutor):
     """Runs each call as a task, up to max_workers at once. The other keywords are fields of TaskSpec,
     and override the defaults of `umbra tenant defaults`.
 
-    Functions, arguments and results must be picklable. The file that defines a function is sent along,
-    unless it is part of a package or the standard library. The job's image must have all other modules.
+    Functions, arguments and results must be picklable. The file that defines each function or class in a call
+    is sent along, unless it is part of a package or the standard library. The job's image must have all other modules.
     """
 
     def __init__(self, client: Client, max_workers: int = 64, **spec_fields: Any) -> None:
@@ -67,22 +77,23 @@ class Executor(ThreadPoolExecutor):
     def submit(
         self, fn: Callable[Parameters, Result], /, *args: Parameters.args, **kwargs: Parameters.kwargs
     ) -> Future[Result]:
-        call = partial(fn, *args, **kwargs)
-        return super().submit(self._run_call, getattr(call.func, "__module__", None) or "", pickle.dumps(call))
+        call, sources = pickle_with_sources(partial(fn, *args, **kwargs))
+        return super().submit(self._run_call, pickle.dumps(sys.argv) + call, sources)
 
     def _upload_content(self, directory: str, content: bytes) -> str:
         path = Path(directory, f"sha256-{hashlib.sha256(content).hexdigest()}")
         path.write_bytes(content)
         return self._client.upload(path)
 
-    def _run_call(self, module_name: str, call: bytes) -> Any:
+    def _run_call(self, call: bytes, sources: dict[str, bytes]) -> Any:
         request_id = f"call-{uuid.uuid4().hex}"
         with tempfile.TemporaryDirectory() as directory:
             inputs = {**self._spec.inputs, "umbra-call": self._upload_content(directory, call)}
-            if source := read_module_source(module_name):
-                inputs["umbra-module.py"] = self._upload_content(directory, source)
+            for index, source in enumerate(sources.values()):
+                inputs[f"umbra-module-{index}.py"] = self._upload_content(directory, source)
+            if sources:
                 inputs["umbra-client.zip"] = self._upload_content(directory, archive_client())
-            command = [*self._spec.command, module_name if source else ""]
+            command = [*self._spec.command, *sources]
             spec = replace(self._spec, command=command, inputs=inputs, output_paths=["umbra-outcome"])
             self._client.submit(request_id, spec)
             task = self._client.wait(request_id)
@@ -129,12 +140,3 @@ def archive_client() -> bytes:
         for path in sorted(Path(__file__).parent.glob("*.py")):
             archive.writestr(zipfile.ZipInfo(f"umbra/{path.name}"), path.read_bytes())
     return content.getvalue()
-
-
-def read_module_source(name: str) -> bytes:
-    """Return the source of a module that is a single file outside the standard library, or else nothing."""
-    module = sys.modules.get(name)
-    path = getattr(module, "__file__", None) or ""
-    if "." in name or name in sys.stdlib_module_names or hasattr(module, "__path__") or not path.endswith(".py"):
-        return b""
-    return Path(path).read_bytes()

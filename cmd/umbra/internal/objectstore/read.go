@@ -66,11 +66,32 @@ func (o *Object) requestFrom(offset int64) (err error) {
 	if err := errors.Join(options.SetMatchETag(o.etag), options.SetRange(offset, o.SizeBytes-1)); err != nil {
 		return err
 	}
-	o.offset = offset
-	o.body, _, _, err = minio.Core{Client: o.location.client}.GetObject(o.ctx, o.location.Bucket, o.location.Key, options)
-	if minio.ToErrorResponse(err).Code == minio.PreconditionFailed {
-		return errors.New("the object was replaced while it was being read")
+	body, info, header, err := minio.Core{Client: o.location.client}.GetObject(o.ctx, o.location.Bucket, o.location.Key, options)
+	o.body, o.offset = body, offset
+	switch {
+	case minio.ToErrorResponse(err).Code == minio.PreconditionFailed, err == nil && info.ETag != "" && o.etag != "" && info.ETag != o.etag:
+		err = errors.New("the object was replaced while it was being read")
+	case err == nil:
+		err = o.skipToOffset(header.Get("Content-Range"), info.Size)
 	}
+	if err != nil {
+		o.Close()
+	}
+	return err
+}
+
+// skipToOffset discards the part of a new response that precedes o.offset. A server or a proxy may ignore the range, and send the whole object.
+func (o *Object) skipToOffset(contentRange string, contentLength int64) error {
+	start, sizeBytes := int64(0), contentLength
+	if contentRange != "" {
+		if _, err := fmt.Sscanf(contentRange, "bytes %d-%d/%d", &start, new(int64), &sizeBytes); err != nil {
+			return fmt.Errorf("the response has Content-Range %q: %w", contentRange, err)
+		}
+	}
+	if start > o.offset || sizeBytes >= 0 && sizeBytes != o.SizeBytes {
+		return fmt.Errorf("the response begins at byte %d of %d, expected byte %d of %d", start, sizeBytes, o.offset, o.SizeBytes)
+	}
+	_, err := io.CopyN(io.Discard, o.body, o.offset-start)
 	return err
 }
 
