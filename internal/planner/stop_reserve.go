@@ -51,7 +51,7 @@ func (p *Planner) addStopReserve(now int64, task *ledgerpb.Task, cell *cellEntry
 }
 
 // keepStopReserve shortens the extension of task, a new record, so that its job asks for the next one a grace period before profile ends.
-// If that leaves no extension, it changes nothing and returns false. A job at its time limit or its deadline will ask for none.
+// It returns false if that leaves no extension, and the job still has the power to save now. A job at its time limit or its deadline will ask for none.
 func keepStopReserve(now int64, task *ledgerpb.Task, profile []timeline.Grant) bool {
 	spec, totalWork := task.Spec, ledger.ComputeTotalWork(task)
 	isExtended := totalWork > spec.Power*max(ledger.GetInitialDuration(task), task.EstimatedDuration)
@@ -60,7 +60,7 @@ func keepStopReserve(now int64, task *ledgerpb.Task, profile []timeline.Grant) b
 	}
 	availableWork := ledger.SumWork(lifecycle.ToSegments(profile), now, getEnd(profile)-spec.StopGracePeriod-lifecycle.ProfilePadding)
 	if availableWork < spec.Power*lifecycle.ProfilePadding {
-		return false
+		return lifecycle.GetReservationEnd(task) < now+spec.StopGracePeriod
 	}
 	task.ExtraWork -= max(0, lifecycle.ComputeRemainingWork(now, task)-availableWork)
 	return true
