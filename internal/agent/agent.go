@@ -111,6 +111,7 @@ type agent struct {
 	cells          []*cell
 	cellsByName    map[string]*cell
 	exits          *exitLog
+	ledgers        ledgerIdentities
 	sensor         *sensor
 	lease          readingLease
 	metrics        *metrics
@@ -151,6 +152,9 @@ func Run(ctx context.Context, config Config) error {
 	}
 	if a.exits, err = openExitLog(config.DataDirectory, config.Disk); err != nil {
 		return err
+	}
+	if err := a.loadLedgerIdentities(); err != nil {
+		a.Logger.Warn("ledger identity not loaded", "error", err)
 	}
 	a.registeredRecord.Store(a.record)
 	a.sensor = newSensor(a)

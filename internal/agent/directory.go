@@ -26,6 +26,7 @@ const (
 //	disk.json                  the format version, and the disk's identity
 //	exits.log                  the exits that the ledger may not show yet
 //	history-v1                 what a restore would ask of the cells
+//	ledgers-v1                 the ledgers that the cells' data belongs to
 //	cells/CELL/ingest/         the files of package spool
 //	cells/CELL/probe           written and removed by a probe of the disk
 //	cells/CELL/schedule-v1     the schedule, while the cell is out of contact

@@ -3,6 +3,7 @@ package agent
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"path/filepath"
 	"time"
 
@@ -26,7 +27,7 @@ func (a *agent) runHistorySaver() {
 	var lastErr error
 	for isRunning := true; isRunning; {
 		isRunning = wait.Sleep(a.ctx, historySaveInterval)
-		err := a.saveHistory(&savedDigest)
+		err := errors.Join(a.saveHistory(&savedDigest), a.saveLedgerIdentities())
 		if err != nil && lastErr == nil {
 			a.Logger.Warn("history not saved", "error", err)
 		}
@@ -80,6 +81,13 @@ func (a *agent) readPreviousShards() (shards map[string]uint32, registrationTime
 	_ = a.readHistory(func(c *cell, entry *agentpb.SessionRequest, _ *ledgerpb.InventoryReport) { // loadHistory returns the same error.
 		shards[c.platform], registrationTimes[c.platform] = entry.Shard, max(registrationTimes[c.platform], entry.RegisteredAt)
 	})
+	// The history may be missing, or be that of a shard which has refused the cells.
+	for platform, identity := range a.ledgers.listIdentities() {
+		if shards[platform] != identity.Shard {
+			registrationTimes[platform] = 0
+		}
+		shards[platform], registrationTimes[platform] = identity.Shard, max(registrationTimes[platform], identity.JoinedAt)
+	}
 	return shards, registrationTimes
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -58,5 +59,35 @@ func TestCorruptHistoryIsNotLoaded(t *testing.T) {
 		if err := a.loadHistory(); err == nil || len(c.core.ExportHistory().Notices) > 0 {
 			t.Fatalf("after a flip in byte %d: error = %v and history = %v, expected an error and no notice", index, err, c.core.ExportHistory())
 		}
+	}
+}
+
+func TestLedgerIdentityNamesTheShardWithoutAHistory(t *testing.T) {
+	dataDirectory := t.TempDir()
+	newProcess := func(shard uint32) (*agent, *session) {
+		c := &cell{name: "p0-c0", platform: "p0", core: core.NewCell(core.Config{}, nil)}
+		a := &agent{Config: Config{DataDirectory: dataDirectory}, cells: []*cell{c}, cellsByName: map[string]*cell{c.name: c}}
+		c.session = &session{agent: a, shard: shard}
+		require.NoError(t, a.loadLedgerIdentities())
+		return a, c.session
+	}
+	_, first := newProcess(1)
+	for index, update := range []*agentpb.ScheduleUpdate{
+		{Full: true, LedgerId: 3, Record: &ledgerpb.Cell{Reconciliation: ledgerpb.Reconciliation_RECONCILIATION_INVENTORY_DUE}}, {Record: &ledgerpb.Cell{}}, {Record: &ledgerpb.Cell{}},
+	} {
+		update.Cell = "p0-c0"
+		first.recordLedgers(&agentpb.SessionResponse{LedgerTime: int64(10 + index), Updates: []*agentpb.ScheduleUpdate{update}})
+	}
+	// A process that shard 0 refuses saves a history of that shard.
+	refused, _ := newProcess(0)
+	require.NoError(t, refused.saveHistory(new([32]byte)))
+
+	restarted, _ := newProcess(0)
+
+	if actual, expected := restarted.ledgers.getIdentity("p0"), (&ledgerpb.LedgerIdentity{Shard: 1, LedgerId: 3, JoinedAt: 11}); !proto.Equal(actual, expected) {
+		t.Errorf("identity = %v, expected %v", actual, expected)
+	}
+	if shards, times := restarted.readPreviousShards(); shards["p0"] != 1 || times["p0"] != 11 {
+		t.Errorf("previous shards = %v at %v, expected 1 at 11 for p0", shards, times)
 	}
 }

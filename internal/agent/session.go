@@ -288,6 +288,7 @@ func (s *session) fillRequest(request *agentpb.SessionRequest, state *streamStat
 		request.Registrations = append(request.Registrations, &ledgerpb.Registration{
 			Cell: c.name, Platform: c.platform, Agent: s.agent.registeredRecord.Load(), Retained: c.core.ListRetained(), ScheduleSequence: c.core.GetScheduleSequence(),
 			AwaitsSchedule: true, AnnouncesContactReport: c.core.AnnounceContactReport(), Points: c.core.ListSavedPoints(),
+			Ledger: s.agent.ledgers.getIdentity(c.platform),
 		})
 		held := c.core.GetHeldSchedule()
 		c.mutex.Unlock()
@@ -339,6 +340,7 @@ func (s *session) applyResponse(ctx context.Context, response *agentpb.SessionRe
 	for _, address := range response.Addresses {
 		s.addresses.Store(address.Cell, address.Address)
 	}
+	s.recordLedgers(response)
 	var isAcknowledgementDue bool
 	recordAnswer := func(c *cell) agentpb.HeldSchedule {
 		held, isLast := state.recordAnswer(c)

@@ -77,7 +77,9 @@ func TestFailureRejectsEveryDescendantAlsoAfterAFailover(t *testing.T) {
 	expectEqual(t, "dependency", s.expectDecision("child", rejected, "DEPENDENCY_FAILED").Dependency, "root")
 	expectEqual(t, "dependency", s.expectDecision("grandchild", rejected, "DEPENDENCY_FAILED").Dependency, "child")
 	for setting := range s.state.Settings("") {
-		t.Errorf("the setting %q remains", setting.Key)
+		if setting.Key != ledger.IdentityKey {
+			t.Errorf("the setting %q remains", setting.Key)
+		}
 	}
 	s.tryWithFinished(newSubmitCommand("late", s.newSpec(100, 1_000, 600_000, dependingOn("root"))))
 	s.expectDecision("late", rejected, "DEPENDENCY_FAILED")

@@ -14,3 +14,34 @@ func TestAgentThatIsAheadOfTheLedgerIsRefused(t *testing.T) {
 	s.expectRefusal(newCommand(s.state.Sequence()+1), pb.Refusal_REFUSAL_WRONG_STATE, "created again")
 	s.execute(newCommand(s.state.Sequence()))
 }
+
+func newRegistrationWithLedger(ledgerID int64) *pb.Command {
+	return &pb.Command{Kind: &pb.Command_Register{Register: &pb.Registration{Cell: "p0-c1", Platform: "p0", Agent: &pb.Agent{}, Ledger: &pb.LedgerIdentity{LedgerId: ledgerID}}}}
+}
+
+func TestAgentOfAnotherLedgerIsRefused(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	id := s.state.GetLedgerID()
+
+	s.expectRefusal(newRegistrationWithLedger(id-1), pb.Refusal_REFUSAL_WRONG_STATE, "another cluster")
+	s.expectRefusal(newRegistrationWithLedger(id+1), pb.Refusal_REFUSAL_WRONG_STATE, "another cluster")
+	s.execute(newRegistrationWithLedger(id))
+
+	// The restore of a recreated cluster takes no cell of the first one. The lost period may have had a restore that drew another id.
+	s.restore(minute)
+	s.expectRefusal(newRegistrationWithLedger(id-1), pb.Refusal_REFUSAL_WRONG_STATE, "another cluster")
+	s.expectRefusal(newRegistrationWithLedger(s.now+1), pb.Refusal_REFUSAL_WRONG_STATE, "another cluster")
+	s.execute(newRegistrationWithLedger(id + 1))
+	s.execute(newRegistrationWithLedger(id))
+}
+
+func TestBackupWithoutALedgerIDTakesTheCellsOfItsLostPeriod(t *testing.T) {
+	s := newTestShard(t, 0, 0)
+	lostID := s.now + second
+	s.restore(minute)
+
+	s.register("p0-c0", &pb.Agent{})
+
+	expectEqual(t, "the ledger has an id", s.state.GetLedgerID() > lostID, true)
+	s.execute(newRegistrationWithLedger(lostID))
+}

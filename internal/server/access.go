@@ -252,5 +252,8 @@ func (s *Server) authorizeAgent(ctx context.Context, cell, platform string, prev
 	if err != nil {
 		return 0, err
 	}
-	return current.Platforms[platform], nil
+	if previousShard != nil {
+		err = s.platforms.checkPlatformWasReleased(ctx, platform, previousShard.Ledger)
+	}
+	return current.Platforms[platform], err
 }

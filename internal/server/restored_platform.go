@@ -13,6 +13,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/server/router"
 	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
 	"github.com/kobalt-orbital/umbra/internal/shard"
@@ -89,6 +90,23 @@ func (s *platformAssigner) checkPlatformHasNotMoved(ctx context.Context, platfor
 	current, err := s.readView(ctx)
 	if err == nil && current.IsOwnedElsewhere(platform, previous.ID) && current.SupersedesRegistration(platform, previous.RegisteredAt) {
 		return fmt.Errorf("%w: platform=%q belongs to shard %d, not %d", shard.ErrPlatformMoved, platform, current.Platforms[platform], previous.ID)
+	}
+	return err
+}
+
+// checkPlatformWasReleased returns an error if the data of a cell of platform belongs to joined, the ledger of another shard, and the
+// directory knows of no retirement or move since the cell joined that. The platform's present shard would delete the data. joined may be nil.
+func (s *platformAssigner) checkPlatformWasReleased(ctx context.Context, platform string, joined *ledgerpb.LedgerIdentity) error {
+	isForeign := func(current *directory.View) bool {
+		return joined != nil && current.IsOwnedElsewhere(platform, joined.Shard) && joined.JoinedAt > current.GetAssignmentTime(platform)
+	}
+	if !isForeign(s.loadView()) {
+		return nil
+	}
+	current, err := s.readView(ctx)
+	if err == nil && isForeign(current) {
+		return status.Errorf(codes.FailedPrecondition, "the cell's data belongs to shard %d, and the cluster has lost that assignment of platform=%q, which is on shard %d; "+
+			"retire the platform and add it to shard %[1]d, or restart the agent with an empty data directory", joined.Shard, platform, current.Platforms[platform])
 	}
 	return err
 }

@@ -21,7 +21,7 @@ import (
 
 func TestAgentThatJoinedTheFormerShardFollowsItsPlatform(t *testing.T) {
 	t.Parallel()
-	for _, history := range []string{"wiped", "stale", "deleted on both"} {
+	for _, history := range []string{"wiped", "stale", "deleted on both", "of an earlier release"} {
 		t.Run(history, func(t *testing.T) {
 			t.Parallel()
 			shape := devcluster.NewShape(4, 2)
@@ -78,6 +78,10 @@ func TestAgentThatJoinedTheFormerShardFollowsItsPlatform(t *testing.T) {
 			switch history {
 			case "wiped":
 				require.NoError(t, os.RemoveAll(first.DataDirectory))
+			case "of an earlier release":
+				require.NoError(t, os.Remove(filepath.Join(first.DataDirectory, "ledgers-v1")))
+				require.NoError(t, os.Remove(filepath.Join(second.DataDirectory, "ledgers-v1")))
+				fallthrough
 			case "deleted on both":
 				require.NoError(t, os.Remove(filepath.Join(first.DataDirectory, "history-v1")))
 				require.NoError(t, os.Remove(filepath.Join(second.DataDirectory, "history-v1")))

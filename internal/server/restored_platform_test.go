@@ -1,9 +1,10 @@
 package server
 
 import (
-	"fmt"
 	"os"
+	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -237,15 +238,46 @@ func TestPlatformWithOnlyTelemetryReturnsToItsShardAfterTheRestore(t *testing.T)
 	}
 }
 
-func TestMovedPlatformReturnsToItsShardIfItsAgentNamesNone(t *testing.T) {
+// registerWithLedger returns the refusal of p0-c0, whose data belongs to joined, by shardID, or nil once it has its schedule.
+func (c *testCluster) registerWithLedger(shardID uint32, joined *ledgerpb.LedgerIdentity) *agentpb.RegistrationRefusal {
+	stream := require.Value(agentpb.NewAgentServiceClient(c.newCaller("agent").connection).OpenSession(c.t.Context()))
+	require.NoError(c.t, stream.Send(&agentpb.SessionRequest{
+		Shard: shardID, Registrations: []*ledgerpb.Registration{{Cell: "p0-c0", Platform: "p0", Agent: &ledgerpb.Agent{}, Ledger: joined}},
+	}))
+	for {
+		if response := require.Value(stream.Recv()); len(response.Refusals) > 0 {
+			return response.Refusals[0]
+		} else if len(response.Updates) > 0 {
+			return nil
+		}
+	}
+}
+
+func TestShardThatHasKeptAMovedPlatformRefusesTheCellsWithDataOfTheOther(t *testing.T) {
 	t.Parallel()
 	c := restoreWithoutPlatform(t)
-
-	response := require.Value(agentpb.NewAgentServiceClient(c.newCaller("agent").connection).LocatePlatforms(t.Context(), &agentpb.LocatePlatformsRequest{Platforms: []string{"p2"}}))
-
-	var violation error
-	if shard := response.Shards[0]; shard != 1 {
-		violation = fmt.Errorf("platform p2 is on shard %d, expected 1", shard)
+	joined := &ledgerpb.LedgerIdentity{Shard: 1, LedgerId: 1, JoinedAt: c.readLastBackupTime() + 1}
+	// A cell with a new disk joins first, and the restore is finished, so the platform no longer returns to shard 1.
+	if refusal := c.registerWithLedger(0, nil); refusal != nil {
+		t.Fatalf("refusal = %v, expected none", refusal)
 	}
-	require.ExpectedFailure(t, "restore-reverts-platform-move", violation)
+	require.Value(umbrav1.NewBackupServiceClient(c.operator).FinishRestore(t.Context(), &umbrav1.FinishRestoreRequest{Force: true}))
+
+	refusal := c.registerWithLedger(c.locateRegisteredPlatform("p0", 1, joined.JoinedAt), joined)
+
+	if !strings.Contains(refusal.GetMessage(), "belongs to shard 1") {
+		t.Errorf("refusal = %v, expected one that names shard 1", refusal)
+	}
+}
+
+func TestCellJoinsAnotherShardAfterTheRetirementOfItsPlatform(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1, provision.Options{ShardCount: 2, Platforms: []string{"p0", "p1"}})
+	joined := &ledgerpb.LedgerIdentity{Shard: 0, LedgerId: 1, JoinedAt: time.Now().Add(-time.Minute).UnixMilli()}
+	require.Value(c.operator.Cluster.RetirePlatform(t.Context(), &umbrav1.RetirePlatformRequest{Platform: "p0"}))
+	require.Value(c.operator.Cluster.AddPlatform(t.Context(), &umbrav1.AddPlatformRequest{Platform: "p0", Shard: new(uint32(1))}))
+
+	if refusal := c.registerWithLedger(1, joined); refusal != nil {
+		t.Errorf("refusal = %v, expected none", refusal)
+	}
 }

@@ -262,6 +262,7 @@ func (c *Core) captureSchedules() {
 			}
 		})
 	}
+	ledgerID := c.state.GetLedgerID()
 	var lostIDs []*agentpb.LostIDs
 	for lost := range c.state.ListLostIDs() {
 		lostIDs = append(lostIDs, &agentpb.LostIDs{First: lost.First, Last: lost.Last, KeptUntil: lost.KeptUntil})
@@ -269,7 +270,7 @@ func (c *Core) captureSchedules() {
 	runInParallel(c.runInBackground, captures, func(captured *capture) {
 		cell := captured.cell
 		captured.update = schedule.MakeFullUpdate(c.state.Cell(cell.name), c.state.Sequence(), cell.session.getHeldDigests(cell.name)...)
-		captured.update.LostIds = lostIDs
+		captured.update.LostIds, captured.update.LedgerId = lostIDs, ledgerID
 	})
 	c.pipeline.registered = nil
 }

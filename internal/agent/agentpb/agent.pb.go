@@ -532,7 +532,9 @@ type ScheduleUpdate struct {
 	TaskDeltas   []*RecordDelta `protobuf:"bytes,282,rep,name=task_deltas,json=taskDeltas,proto3" json:"task_deltas,omitempty"`
 	ObjectDeltas []*RecordDelta `protobuf:"bytes,283,rep,name=object_deltas,json=objectDeltas,proto3" json:"object_deltas,omitempty"`
 	// Set in a full update.
-	LostIds       []*LostIDs `protobuf:"bytes,600,rep,name=lost_ids,json=lostIds,proto3" json:"lost_ids,omitempty"`
+	LostIds []*LostIDs `protobuf:"bytes,600,rep,name=lost_ids,json=lostIds,proto3" json:"lost_ids,omitempty"`
+	// Set in a full update; see ledger.State.GetLedgerID.
+	LedgerId      int64 `protobuf:"varint,601,opt,name=ledger_id,json=ledgerId,proto3" json:"ledger_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -679,6 +681,58 @@ func (x *ScheduleUpdate) GetLostIds() []*LostIDs {
 	return nil
 }
 
+func (x *ScheduleUpdate) GetLedgerId() int64 {
+	if x != nil {
+		return x.LedgerId
+	}
+	return 0
+}
+
+// StoredLedgers is what an agent keeps on its disk of the ledgers that its cells have joined.
+type StoredLedgers struct {
+	state         protoimpl.MessageState              `protogen:"open.v1"`
+	ByPlatform    map[string]*ledgerpb.LedgerIdentity `protobuf:"bytes,1,rep,name=by_platform,json=byPlatform,proto3" json:"by_platform,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredLedgers) Reset() {
+	*x = StoredLedgers{}
+	mi := &file_agent_agentpb_agent_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredLedgers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredLedgers) ProtoMessage() {}
+
+func (x *StoredLedgers) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_agentpb_agent_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredLedgers.ProtoReflect.Descriptor instead.
+func (*StoredLedgers) Descriptor() ([]byte, []int) {
+	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *StoredLedgers) GetByPlatform() map[string]*ledgerpb.LedgerIdentity {
+	if x != nil {
+		return x.ByPlatform
+	}
+	return nil
+}
+
 // LostIDs is a range of ids that a restore has skipped. The cell keeps such an object although its schedule omits it.
 type LostIDs struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -692,7 +746,7 @@ type LostIDs struct {
 
 func (x *LostIDs) Reset() {
 	*x = LostIDs{}
-	mi := &file_agent_agentpb_agent_proto_msgTypes[7]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +758,7 @@ func (x *LostIDs) String() string {
 func (*LostIDs) ProtoMessage() {}
 
 func (x *LostIDs) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_agentpb_agent_proto_msgTypes[7]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +771,7 @@ func (x *LostIDs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostIDs.ProtoReflect.Descriptor instead.
 func (*LostIDs) Descriptor() ([]byte, []int) {
-	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{7}
+	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LostIDs) GetFirst() uint64 {
@@ -754,7 +808,7 @@ type RecordDelta struct {
 
 func (x *RecordDelta) Reset() {
 	*x = RecordDelta{}
-	mi := &file_agent_agentpb_agent_proto_msgTypes[8]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +820,7 @@ func (x *RecordDelta) String() string {
 func (*RecordDelta) ProtoMessage() {}
 
 func (x *RecordDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_agentpb_agent_proto_msgTypes[8]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +833,7 @@ func (x *RecordDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordDelta.ProtoReflect.Descriptor instead.
 func (*RecordDelta) Descriptor() ([]byte, []int) {
-	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{8}
+	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RecordDelta) GetId() uint64 {
@@ -809,7 +863,7 @@ type ScheduleFlags struct {
 
 func (x *ScheduleFlags) Reset() {
 	*x = ScheduleFlags{}
-	mi := &file_agent_agentpb_agent_proto_msgTypes[9]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +875,7 @@ func (x *ScheduleFlags) String() string {
 func (*ScheduleFlags) ProtoMessage() {}
 
 func (x *ScheduleFlags) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_agentpb_agent_proto_msgTypes[9]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +888,7 @@ func (x *ScheduleFlags) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleFlags.ProtoReflect.Descriptor instead.
 func (*ScheduleFlags) Descriptor() ([]byte, []int) {
-	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{9}
+	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ScheduleFlags) GetPlatformEvacuating() bool {
@@ -862,7 +916,7 @@ type CellAddress struct {
 
 func (x *CellAddress) Reset() {
 	*x = CellAddress{}
-	mi := &file_agent_agentpb_agent_proto_msgTypes[10]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +928,7 @@ func (x *CellAddress) String() string {
 func (*CellAddress) ProtoMessage() {}
 
 func (x *CellAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_agentpb_agent_proto_msgTypes[10]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +941,7 @@ func (x *CellAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellAddress.ProtoReflect.Descriptor instead.
 func (*CellAddress) Descriptor() ([]byte, []int) {
-	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{10}
+	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CellAddress) GetCell() string {
@@ -916,7 +970,7 @@ type ReportResult struct {
 
 func (x *ReportResult) Reset() {
 	*x = ReportResult{}
-	mi := &file_agent_agentpb_agent_proto_msgTypes[11]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +982,7 @@ func (x *ReportResult) String() string {
 func (*ReportResult) ProtoMessage() {}
 
 func (x *ReportResult) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_agentpb_agent_proto_msgTypes[11]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +995,7 @@ func (x *ReportResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResult.ProtoReflect.Descriptor instead.
 func (*ReportResult) Descriptor() ([]byte, []int) {
-	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{11}
+	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReportResult) GetCell() string {
@@ -979,7 +1033,7 @@ type RegistrationRefusal struct {
 
 func (x *RegistrationRefusal) Reset() {
 	*x = RegistrationRefusal{}
-	mi := &file_agent_agentpb_agent_proto_msgTypes[12]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1045,7 @@ func (x *RegistrationRefusal) String() string {
 func (*RegistrationRefusal) ProtoMessage() {}
 
 func (x *RegistrationRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_agentpb_agent_proto_msgTypes[12]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1058,7 @@ func (x *RegistrationRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistrationRefusal.ProtoReflect.Descriptor instead.
 func (*RegistrationRefusal) Descriptor() ([]byte, []int) {
-	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{12}
+	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RegistrationRefusal) GetCell() string {
@@ -1045,7 +1099,7 @@ type Redirect struct {
 
 func (x *Redirect) Reset() {
 	*x = Redirect{}
-	mi := &file_agent_agentpb_agent_proto_msgTypes[13]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1111,7 @@ func (x *Redirect) String() string {
 func (*Redirect) ProtoMessage() {}
 
 func (x *Redirect) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_agentpb_agent_proto_msgTypes[13]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1124,7 @@ func (x *Redirect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirect.ProtoReflect.Descriptor instead.
 func (*Redirect) Descriptor() ([]byte, []int) {
-	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{13}
+	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Redirect) GetAddress() string {
@@ -1091,7 +1145,7 @@ type ResolveCellRequest struct {
 
 func (x *ResolveCellRequest) Reset() {
 	*x = ResolveCellRequest{}
-	mi := &file_agent_agentpb_agent_proto_msgTypes[14]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1157,7 @@ func (x *ResolveCellRequest) String() string {
 func (*ResolveCellRequest) ProtoMessage() {}
 
 func (x *ResolveCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_agentpb_agent_proto_msgTypes[14]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1170,7 @@ func (x *ResolveCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveCellRequest.ProtoReflect.Descriptor instead.
 func (*ResolveCellRequest) Descriptor() ([]byte, []int) {
-	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{14}
+	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ResolveCellRequest) GetCell() string {
@@ -1142,7 +1196,7 @@ type ResolveCellResponse struct {
 
 func (x *ResolveCellResponse) Reset() {
 	*x = ResolveCellResponse{}
-	mi := &file_agent_agentpb_agent_proto_msgTypes[15]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1208,7 @@ func (x *ResolveCellResponse) String() string {
 func (*ResolveCellResponse) ProtoMessage() {}
 
 func (x *ResolveCellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_agentpb_agent_proto_msgTypes[15]
+	mi := &file_agent_agentpb_agent_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1221,7 @@ func (x *ResolveCellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveCellResponse.ProtoReflect.Descriptor instead.
 func (*ResolveCellResponse) Descriptor() ([]byte, []int) {
-	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{15}
+	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ResolveCellResponse) GetAddress() string {
@@ -1228,7 +1282,7 @@ const file_agent_agentpb_agent_proto_rawDesc = "" +
 	"is_relayed\x18F \x01(\bR\tisRelayed\x12\x1e\n" +
 	"\n" +
 	"round_trip\x18\x98\x02 \x01(\rR\troundTrip\x127\n" +
-	"\taddresses\x18\x99\x02 \x03(\v2\x18.umbra.agent.CellAddressR\taddresses\"\xbd\x05\n" +
+	"\taddresses\x18\x99\x02 \x03(\v2\x18.umbra.agent.CellAddressR\taddresses\"\xdb\x05\n" +
 	"\x0eScheduleUpdate\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x12\n" +
@@ -1247,7 +1301,14 @@ const file_agent_agentpb_agent_proto_rawDesc = "" +
 	"\vtask_deltas\x18\x9a\x02 \x03(\v2\x18.umbra.agent.RecordDeltaR\n" +
 	"taskDeltas\x12>\n" +
 	"\robject_deltas\x18\x9b\x02 \x03(\v2\x18.umbra.agent.RecordDeltaR\fobjectDeltas\x120\n" +
-	"\blost_ids\x18\xd8\x04 \x03(\v2\x14.umbra.agent.LostIDsR\alostIds\"R\n" +
+	"\blost_ids\x18\xd8\x04 \x03(\v2\x14.umbra.agent.LostIDsR\alostIds\x12\x1c\n" +
+	"\tledger_id\x18\xd9\x04 \x01(\x03R\bledgerId\"\xb9\x01\n" +
+	"\rStoredLedgers\x12K\n" +
+	"\vby_platform\x18\x01 \x03(\v2*.umbra.agent.StoredLedgers.ByPlatformEntryR\n" +
+	"byPlatform\x1a[\n" +
+	"\x0fByPlatformEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x122\n" +
+	"\x05value\x18\x02 \x01(\v2\x1c.umbra.ledger.LedgerIdentityR\x05value:\x028\x01\"R\n" +
 	"\aLostIDs\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x1d\n" +
@@ -1295,7 +1356,7 @@ func file_agent_agentpb_agent_proto_rawDescGZIP() []byte {
 	return file_agent_agentpb_agent_proto_rawDescData
 }
 
-var file_agent_agentpb_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_agent_agentpb_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_agent_agentpb_agent_proto_goTypes = []any{
 	(*LocatePlatformsRequest)(nil),  // 0: umbra.agent.LocatePlatformsRequest
 	(*LocatePlatformsResponse)(nil), // 1: umbra.agent.LocatePlatformsResponse
@@ -1304,59 +1365,64 @@ var file_agent_agentpb_agent_proto_goTypes = []any{
 	(*NumberedReport)(nil),          // 4: umbra.agent.NumberedReport
 	(*SessionResponse)(nil),         // 5: umbra.agent.SessionResponse
 	(*ScheduleUpdate)(nil),          // 6: umbra.agent.ScheduleUpdate
-	(*LostIDs)(nil),                 // 7: umbra.agent.LostIDs
-	(*RecordDelta)(nil),             // 8: umbra.agent.RecordDelta
-	(*ScheduleFlags)(nil),           // 9: umbra.agent.ScheduleFlags
-	(*CellAddress)(nil),             // 10: umbra.agent.CellAddress
-	(*ReportResult)(nil),            // 11: umbra.agent.ReportResult
-	(*RegistrationRefusal)(nil),     // 12: umbra.agent.RegistrationRefusal
-	(*Redirect)(nil),                // 13: umbra.agent.Redirect
-	(*ResolveCellRequest)(nil),      // 14: umbra.agent.ResolveCellRequest
-	(*ResolveCellResponse)(nil),     // 15: umbra.agent.ResolveCellResponse
-	nil,                             // 16: umbra.agent.LocatePlatformsRequest.PreviousShardsEntry
-	nil,                             // 17: umbra.agent.LocatePlatformsRequest.RegistrationTimesEntry
-	(*ledgerpb.Registration)(nil),   // 18: umbra.ledger.Registration
-	(*ledgerpb.Report)(nil),         // 19: umbra.ledger.Report
-	(*ledgerpb.Cell)(nil),           // 20: umbra.ledger.Cell
-	(*ledgerpb.Task)(nil),           // 21: umbra.ledger.Task
-	(*ledgerpb.Object)(nil),         // 22: umbra.ledger.Object
-	(*ledgerpb.TaskNotice)(nil),     // 23: umbra.ledger.TaskNotice
-	(ledgerpb.Refusal)(0),           // 24: umbra.ledger.Refusal
+	(*StoredLedgers)(nil),           // 7: umbra.agent.StoredLedgers
+	(*LostIDs)(nil),                 // 8: umbra.agent.LostIDs
+	(*RecordDelta)(nil),             // 9: umbra.agent.RecordDelta
+	(*ScheduleFlags)(nil),           // 10: umbra.agent.ScheduleFlags
+	(*CellAddress)(nil),             // 11: umbra.agent.CellAddress
+	(*ReportResult)(nil),            // 12: umbra.agent.ReportResult
+	(*RegistrationRefusal)(nil),     // 13: umbra.agent.RegistrationRefusal
+	(*Redirect)(nil),                // 14: umbra.agent.Redirect
+	(*ResolveCellRequest)(nil),      // 15: umbra.agent.ResolveCellRequest
+	(*ResolveCellResponse)(nil),     // 16: umbra.agent.ResolveCellResponse
+	nil,                             // 17: umbra.agent.LocatePlatformsRequest.PreviousShardsEntry
+	nil,                             // 18: umbra.agent.LocatePlatformsRequest.RegistrationTimesEntry
+	nil,                             // 19: umbra.agent.StoredLedgers.ByPlatformEntry
+	(*ledgerpb.Registration)(nil),   // 20: umbra.ledger.Registration
+	(*ledgerpb.Report)(nil),         // 21: umbra.ledger.Report
+	(*ledgerpb.Cell)(nil),           // 22: umbra.ledger.Cell
+	(*ledgerpb.Task)(nil),           // 23: umbra.ledger.Task
+	(*ledgerpb.Object)(nil),         // 24: umbra.ledger.Object
+	(*ledgerpb.TaskNotice)(nil),     // 25: umbra.ledger.TaskNotice
+	(ledgerpb.Refusal)(0),           // 26: umbra.ledger.Refusal
+	(*ledgerpb.LedgerIdentity)(nil), // 27: umbra.ledger.LedgerIdentity
 }
 var file_agent_agentpb_agent_proto_depIdxs = []int32{
-	16, // 0: umbra.agent.LocatePlatformsRequest.previous_shards:type_name -> umbra.agent.LocatePlatformsRequest.PreviousShardsEntry
-	17, // 1: umbra.agent.LocatePlatformsRequest.registration_times:type_name -> umbra.agent.LocatePlatformsRequest.RegistrationTimesEntry
-	18, // 2: umbra.agent.SessionRequest.registrations:type_name -> umbra.ledger.Registration
+	17, // 0: umbra.agent.LocatePlatformsRequest.previous_shards:type_name -> umbra.agent.LocatePlatformsRequest.PreviousShardsEntry
+	18, // 1: umbra.agent.LocatePlatformsRequest.registration_times:type_name -> umbra.agent.LocatePlatformsRequest.RegistrationTimesEntry
+	20, // 2: umbra.agent.SessionRequest.registrations:type_name -> umbra.ledger.Registration
 	4,  // 3: umbra.agent.SessionRequest.reports:type_name -> umbra.agent.NumberedReport
 	3,  // 4: umbra.agent.SessionRequest.held_records:type_name -> umbra.agent.HeldRecords
-	19, // 5: umbra.agent.NumberedReport.report:type_name -> umbra.ledger.Report
+	21, // 5: umbra.agent.NumberedReport.report:type_name -> umbra.ledger.Report
 	6,  // 6: umbra.agent.SessionResponse.updates:type_name -> umbra.agent.ScheduleUpdate
-	11, // 7: umbra.agent.SessionResponse.results:type_name -> umbra.agent.ReportResult
-	13, // 8: umbra.agent.SessionResponse.redirect:type_name -> umbra.agent.Redirect
-	12, // 9: umbra.agent.SessionResponse.refusals:type_name -> umbra.agent.RegistrationRefusal
-	10, // 10: umbra.agent.SessionResponse.addresses:type_name -> umbra.agent.CellAddress
-	20, // 11: umbra.agent.ScheduleUpdate.record:type_name -> umbra.ledger.Cell
-	21, // 12: umbra.agent.ScheduleUpdate.tasks:type_name -> umbra.ledger.Task
-	22, // 13: umbra.agent.ScheduleUpdate.objects:type_name -> umbra.ledger.Object
-	9,  // 14: umbra.agent.ScheduleUpdate.flags:type_name -> umbra.agent.ScheduleFlags
-	23, // 15: umbra.agent.ScheduleUpdate.notices:type_name -> umbra.ledger.TaskNotice
-	8,  // 16: umbra.agent.ScheduleUpdate.record_delta:type_name -> umbra.agent.RecordDelta
-	8,  // 17: umbra.agent.ScheduleUpdate.task_deltas:type_name -> umbra.agent.RecordDelta
-	8,  // 18: umbra.agent.ScheduleUpdate.object_deltas:type_name -> umbra.agent.RecordDelta
-	7,  // 19: umbra.agent.ScheduleUpdate.lost_ids:type_name -> umbra.agent.LostIDs
-	10, // 20: umbra.agent.ScheduleFlags.silent_cells:type_name -> umbra.agent.CellAddress
-	24, // 21: umbra.agent.ReportResult.refusal:type_name -> umbra.ledger.Refusal
-	0,  // 22: umbra.agent.AgentService.LocatePlatforms:input_type -> umbra.agent.LocatePlatformsRequest
-	2,  // 23: umbra.agent.AgentService.OpenSession:input_type -> umbra.agent.SessionRequest
-	14, // 24: umbra.agent.AgentService.ResolveCell:input_type -> umbra.agent.ResolveCellRequest
-	1,  // 25: umbra.agent.AgentService.LocatePlatforms:output_type -> umbra.agent.LocatePlatformsResponse
-	5,  // 26: umbra.agent.AgentService.OpenSession:output_type -> umbra.agent.SessionResponse
-	15, // 27: umbra.agent.AgentService.ResolveCell:output_type -> umbra.agent.ResolveCellResponse
-	25, // [25:28] is the sub-list for method output_type
-	22, // [22:25] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	12, // 7: umbra.agent.SessionResponse.results:type_name -> umbra.agent.ReportResult
+	14, // 8: umbra.agent.SessionResponse.redirect:type_name -> umbra.agent.Redirect
+	13, // 9: umbra.agent.SessionResponse.refusals:type_name -> umbra.agent.RegistrationRefusal
+	11, // 10: umbra.agent.SessionResponse.addresses:type_name -> umbra.agent.CellAddress
+	22, // 11: umbra.agent.ScheduleUpdate.record:type_name -> umbra.ledger.Cell
+	23, // 12: umbra.agent.ScheduleUpdate.tasks:type_name -> umbra.ledger.Task
+	24, // 13: umbra.agent.ScheduleUpdate.objects:type_name -> umbra.ledger.Object
+	10, // 14: umbra.agent.ScheduleUpdate.flags:type_name -> umbra.agent.ScheduleFlags
+	25, // 15: umbra.agent.ScheduleUpdate.notices:type_name -> umbra.ledger.TaskNotice
+	9,  // 16: umbra.agent.ScheduleUpdate.record_delta:type_name -> umbra.agent.RecordDelta
+	9,  // 17: umbra.agent.ScheduleUpdate.task_deltas:type_name -> umbra.agent.RecordDelta
+	9,  // 18: umbra.agent.ScheduleUpdate.object_deltas:type_name -> umbra.agent.RecordDelta
+	8,  // 19: umbra.agent.ScheduleUpdate.lost_ids:type_name -> umbra.agent.LostIDs
+	19, // 20: umbra.agent.StoredLedgers.by_platform:type_name -> umbra.agent.StoredLedgers.ByPlatformEntry
+	11, // 21: umbra.agent.ScheduleFlags.silent_cells:type_name -> umbra.agent.CellAddress
+	26, // 22: umbra.agent.ReportResult.refusal:type_name -> umbra.ledger.Refusal
+	27, // 23: umbra.agent.StoredLedgers.ByPlatformEntry.value:type_name -> umbra.ledger.LedgerIdentity
+	0,  // 24: umbra.agent.AgentService.LocatePlatforms:input_type -> umbra.agent.LocatePlatformsRequest
+	2,  // 25: umbra.agent.AgentService.OpenSession:input_type -> umbra.agent.SessionRequest
+	15, // 26: umbra.agent.AgentService.ResolveCell:input_type -> umbra.agent.ResolveCellRequest
+	1,  // 27: umbra.agent.AgentService.LocatePlatforms:output_type -> umbra.agent.LocatePlatformsResponse
+	5,  // 28: umbra.agent.AgentService.OpenSession:output_type -> umbra.agent.SessionResponse
+	16, // 29: umbra.agent.AgentService.ResolveCell:output_type -> umbra.agent.ResolveCellResponse
+	27, // [27:30] is the sub-list for method output_type
+	24, // [24:27] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_agent_agentpb_agent_proto_init() }
@@ -1370,7 +1436,7 @@ func file_agent_agentpb_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_agent_agentpb_agent_proto_rawDesc), len(file_agent_agentpb_agent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -437,6 +437,13 @@ func (m *ScheduleUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LedgerId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LedgerId))
+		i--
+		dAtA[i] = 0x25
+		i--
+		dAtA[i] = 0xc8
+	}
 	if len(m.LostIds) > 0 {
 		for iNdEx := len(m.LostIds) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.LostIds[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1298,6 +1305,9 @@ func (m *ScheduleUpdate) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.LedgerId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LedgerId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2992,6 +3002,25 @@ func (m *ScheduleUpdate) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 601:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LedgerId", wireType)
+			}
+			m.LedgerId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LedgerId |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -42,8 +42,10 @@ type Registration struct {
 	Points []*CheckpointReport `protobuf:"bytes,420,rep,name=points,proto3" json:"points,omitempty"`
 	// A ContactReport follows the schedule. Until then, the planner infers nothing about the cell's jobs.
 	AnnouncesContactReport bool `protobuf:"varint,620,opt,name=announces_contact_report,json=announcesContactReport,proto3" json:"announces_contact_report,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The ledger that the cell's data belongs to. Unset on a new disk.
+	Ledger        *LedgerIdentity `protobuf:"bytes,600,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Registration) Reset() {
@@ -132,6 +134,76 @@ func (x *Registration) GetAnnouncesContactReport() bool {
 	return false
 }
 
+func (x *Registration) GetLedger() *LedgerIdentity {
+	if x != nil {
+		return x.Ledger
+	}
+	return nil
+}
+
+// LedgerIdentity names one ledger among all that accept an agent's certificate.
+type LedgerIdentity struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// See ledger.State.GetLedgerID.
+	LedgerId int64 `protobuf:"varint,2,opt,name=ledger_id,json=ledgerId,proto3" json:"ledger_id,omitempty"`
+	// The ledger time of the first cell record that the shard has sent outside a reconciliation, or 0.
+	JoinedAt      int64 `protobuf:"varint,3,opt,name=joined_at,json=joinedAt,proto3" json:"joined_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerIdentity) Reset() {
+	*x = LedgerIdentity{}
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerIdentity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerIdentity) ProtoMessage() {}
+
+func (x *LedgerIdentity) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerIdentity.ProtoReflect.Descriptor instead.
+func (*LedgerIdentity) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LedgerIdentity) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *LedgerIdentity) GetLedgerId() int64 {
+	if x != nil {
+		return x.LedgerId
+	}
+	return 0
+}
+
+func (x *LedgerIdentity) GetJoinedAt() int64 {
+	if x != nil {
+		return x.JoinedAt
+	}
+	return 0
+}
+
 // ContactReport lists what a cell has done without a session, as far as its first schedule does not show it.
 type ContactReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -148,7 +220,7 @@ type ContactReport struct {
 
 func (x *ContactReport) Reset() {
 	*x = ContactReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[1]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -160,7 +232,7 @@ func (x *ContactReport) String() string {
 func (*ContactReport) ProtoMessage() {}
 
 func (x *ContactReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[1]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -173,7 +245,7 @@ func (x *ContactReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContactReport.ProtoReflect.Descriptor instead.
 func (*ContactReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{1}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ContactReport) GetStarted() []*ProgressReport {
@@ -215,7 +287,7 @@ type Instance struct {
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[2]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -227,7 +299,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[2]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -240,7 +312,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{2}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Instance) GetTaskId() uint64 {
@@ -292,7 +364,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[3]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -304,7 +376,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[3]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -317,7 +389,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{3}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Report) GetCell() string {
@@ -670,7 +742,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[4]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +754,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[4]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +767,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{4}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Claim) GetDispatched() *Instance {
@@ -742,7 +814,7 @@ type ClaimReport struct {
 
 func (x *ClaimReport) Reset() {
 	*x = ClaimReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[5]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +826,7 @@ func (x *ClaimReport) String() string {
 func (*ClaimReport) ProtoMessage() {}
 
 func (x *ClaimReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[5]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +839,7 @@ func (x *ClaimReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimReport.ProtoReflect.Descriptor instead.
 func (*ClaimReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{5}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ClaimReport) GetClaim() *Claim {
@@ -818,7 +890,7 @@ type HandoffOffer struct {
 
 func (x *HandoffOffer) Reset() {
 	*x = HandoffOffer{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[6]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +902,7 @@ func (x *HandoffOffer) String() string {
 func (*HandoffOffer) ProtoMessage() {}
 
 func (x *HandoffOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[6]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +915,7 @@ func (x *HandoffOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandoffOffer.ProtoReflect.Descriptor instead.
 func (*HandoffOffer) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{6}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HandoffOffer) GetTask() *Task {
@@ -877,7 +949,7 @@ type JobEndReport struct {
 
 func (x *JobEndReport) Reset() {
 	*x = JobEndReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[7]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +961,7 @@ func (x *JobEndReport) String() string {
 func (*JobEndReport) ProtoMessage() {}
 
 func (x *JobEndReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[7]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +974,7 @@ func (x *JobEndReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobEndReport.ProtoReflect.Descriptor instead.
 func (*JobEndReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{7}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *JobEndReport) GetInstance() *Instance {
@@ -922,7 +994,7 @@ type StopReport struct {
 
 func (x *StopReport) Reset() {
 	*x = StopReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1006,7 @@ func (x *StopReport) String() string {
 func (*StopReport) ProtoMessage() {}
 
 func (x *StopReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1019,7 @@ func (x *StopReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StopReport.ProtoReflect.Descriptor instead.
 func (*StopReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{8}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StopReport) GetInstance() *Instance {
@@ -968,7 +1040,7 @@ type PreparationReport struct {
 
 func (x *PreparationReport) Reset() {
 	*x = PreparationReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1052,7 @@ func (x *PreparationReport) String() string {
 func (*PreparationReport) ProtoMessage() {}
 
 func (x *PreparationReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1065,7 @@ func (x *PreparationReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparationReport.ProtoReflect.Descriptor instead.
 func (*PreparationReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{9}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PreparationReport) GetInstance() *Instance {
@@ -1021,7 +1093,7 @@ type RestoreWaitReport struct {
 
 func (x *RestoreWaitReport) Reset() {
 	*x = RestoreWaitReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1105,7 @@ func (x *RestoreWaitReport) String() string {
 func (*RestoreWaitReport) ProtoMessage() {}
 
 func (x *RestoreWaitReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1118,7 @@ func (x *RestoreWaitReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreWaitReport.ProtoReflect.Descriptor instead.
 func (*RestoreWaitReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{10}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RestoreWaitReport) GetInstance() *Instance {
@@ -1067,7 +1139,7 @@ type DiskReport struct {
 
 func (x *DiskReport) Reset() {
 	*x = DiskReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1151,7 @@ func (x *DiskReport) String() string {
 func (*DiskReport) ProtoMessage() {}
 
 func (x *DiskReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1164,7 @@ func (x *DiskReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskReport.ProtoReflect.Descriptor instead.
 func (*DiskReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{11}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DiskReport) GetFault() string {
@@ -1115,7 +1187,7 @@ type UnpackingReport struct {
 
 func (x *UnpackingReport) Reset() {
 	*x = UnpackingReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1199,7 @@ func (x *UnpackingReport) String() string {
 func (*UnpackingReport) ProtoMessage() {}
 
 func (x *UnpackingReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1212,7 @@ func (x *UnpackingReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpackingReport.ProtoReflect.Descriptor instead.
 func (*UnpackingReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{12}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UnpackingReport) GetInstance() *Instance {
@@ -1168,7 +1240,7 @@ type StateSizeReport struct {
 
 func (x *StateSizeReport) Reset() {
 	*x = StateSizeReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1252,7 @@ func (x *StateSizeReport) String() string {
 func (*StateSizeReport) ProtoMessage() {}
 
 func (x *StateSizeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1265,7 @@ func (x *StateSizeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateSizeReport.ProtoReflect.Descriptor instead.
 func (*StateSizeReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{13}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StateSizeReport) GetInstance() *Instance {
@@ -1221,7 +1293,7 @@ type OverheadReport struct {
 
 func (x *OverheadReport) Reset() {
 	*x = OverheadReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1305,7 @@ func (x *OverheadReport) String() string {
 func (*OverheadReport) ProtoMessage() {}
 
 func (x *OverheadReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1318,7 @@ func (x *OverheadReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverheadReport.ProtoReflect.Descriptor instead.
 func (*OverheadReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{14}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OverheadReport) GetPower() int64 {
@@ -1273,7 +1345,7 @@ type SensorReport struct {
 
 func (x *SensorReport) Reset() {
 	*x = SensorReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1357,7 @@ func (x *SensorReport) String() string {
 func (*SensorReport) ProtoMessage() {}
 
 func (x *SensorReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1370,7 @@ func (x *SensorReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SensorReport.ProtoReflect.Descriptor instead.
 func (*SensorReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{15}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SensorReport) GetLost() bool {
@@ -1322,7 +1394,7 @@ type ProgressReport struct {
 
 func (x *ProgressReport) Reset() {
 	*x = ProgressReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[16]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1406,7 @@ func (x *ProgressReport) String() string {
 func (*ProgressReport) ProtoMessage() {}
 
 func (x *ProgressReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[16]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1419,7 @@ func (x *ProgressReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressReport.ProtoReflect.Descriptor instead.
 func (*ProgressReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{16}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ProgressReport) GetInstance() *Instance {
@@ -1383,7 +1455,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1395,7 +1467,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1408,7 +1480,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{17}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Receipt) GetCell() string {
@@ -1450,7 +1522,7 @@ type CheckpointReport struct {
 
 func (x *CheckpointReport) Reset() {
 	*x = CheckpointReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1534,7 @@ func (x *CheckpointReport) String() string {
 func (*CheckpointReport) ProtoMessage() {}
 
 func (x *CheckpointReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1547,7 @@ func (x *CheckpointReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointReport.ProtoReflect.Descriptor instead.
 func (*CheckpointReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{18}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CheckpointReport) GetInstance() *Instance {
@@ -1575,7 +1647,7 @@ type ExitReport struct {
 
 func (x *ExitReport) Reset() {
 	*x = ExitReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +1659,7 @@ func (x *ExitReport) String() string {
 func (*ExitReport) ProtoMessage() {}
 
 func (x *ExitReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1672,7 @@ func (x *ExitReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExitReport.ProtoReflect.Descriptor instead.
 func (*ExitReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{19}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ExitReport) GetInstance() *Instance {
@@ -1740,7 +1812,7 @@ type MoveProgressReport struct {
 
 func (x *MoveProgressReport) Reset() {
 	*x = MoveProgressReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1824,7 @@ func (x *MoveProgressReport) String() string {
 func (*MoveProgressReport) ProtoMessage() {}
 
 func (x *MoveProgressReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[20]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1837,7 @@ func (x *MoveProgressReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveProgressReport.ProtoReflect.Descriptor instead.
 func (*MoveProgressReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{20}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MoveProgressReport) GetInstance() *Instance {
@@ -1798,7 +1870,7 @@ type MoveFailureReport struct {
 
 func (x *MoveFailureReport) Reset() {
 	*x = MoveFailureReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[21]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +1882,7 @@ func (x *MoveFailureReport) String() string {
 func (*MoveFailureReport) ProtoMessage() {}
 
 func (x *MoveFailureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[21]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +1895,7 @@ func (x *MoveFailureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveFailureReport.ProtoReflect.Descriptor instead.
 func (*MoveFailureReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{21}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MoveFailureReport) GetInstance() *Instance {
@@ -1869,7 +1941,7 @@ type CopyReport struct {
 
 func (x *CopyReport) Reset() {
 	*x = CopyReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[22]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1881,7 +1953,7 @@ func (x *CopyReport) String() string {
 func (*CopyReport) ProtoMessage() {}
 
 func (x *CopyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[22]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1894,7 +1966,7 @@ func (x *CopyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyReport.ProtoReflect.Descriptor instead.
 func (*CopyReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{22}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CopyReport) GetObjectId() uint64 {
@@ -1945,7 +2017,7 @@ type ReplicaFailureReport struct {
 
 func (x *ReplicaFailureReport) Reset() {
 	*x = ReplicaFailureReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[23]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1957,7 +2029,7 @@ func (x *ReplicaFailureReport) String() string {
 func (*ReplicaFailureReport) ProtoMessage() {}
 
 func (x *ReplicaFailureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[23]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1970,7 +2042,7 @@ func (x *ReplicaFailureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaFailureReport.ProtoReflect.Descriptor instead.
 func (*ReplicaFailureReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{23}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReplicaFailureReport) GetObjectId() uint64 {
@@ -2011,7 +2083,7 @@ type InventoryReport struct {
 
 func (x *InventoryReport) Reset() {
 	*x = InventoryReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[24]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +2095,7 @@ func (x *InventoryReport) String() string {
 func (*InventoryReport) ProtoMessage() {}
 
 func (x *InventoryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[24]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +2108,7 @@ func (x *InventoryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryReport.ProtoReflect.Descriptor instead.
 func (*InventoryReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{24}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *InventoryReport) GetVersions() []*StoredVersion {
@@ -2107,7 +2179,7 @@ type DiscardedInstance struct {
 
 func (x *DiscardedInstance) Reset() {
 	*x = DiscardedInstance{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[25]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +2191,7 @@ func (x *DiscardedInstance) String() string {
 func (*DiscardedInstance) ProtoMessage() {}
 
 func (x *DiscardedInstance) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[25]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +2204,7 @@ func (x *DiscardedInstance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardedInstance.ProtoReflect.Descriptor instead.
 func (*DiscardedInstance) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{25}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DiscardedInstance) GetTaskId() uint64 {
@@ -2186,7 +2258,7 @@ type TaskNotice struct {
 
 func (x *TaskNotice) Reset() {
 	*x = TaskNotice{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[26]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2198,7 +2270,7 @@ func (x *TaskNotice) String() string {
 func (*TaskNotice) ProtoMessage() {}
 
 func (x *TaskNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[26]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2211,7 +2283,7 @@ func (x *TaskNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskNotice.ProtoReflect.Descriptor instead.
 func (*TaskNotice) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{26}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TaskNotice) GetTaskId() uint64 {
@@ -2301,7 +2373,7 @@ type TaskNotices struct {
 
 func (x *TaskNotices) Reset() {
 	*x = TaskNotices{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[27]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2313,7 +2385,7 @@ func (x *TaskNotices) String() string {
 func (*TaskNotices) ProtoMessage() {}
 
 func (x *TaskNotices) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[27]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2326,7 +2398,7 @@ func (x *TaskNotices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskNotices.ProtoReflect.Descriptor instead.
 func (*TaskNotices) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{27}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TaskNotices) GetNotices() []*TaskNotice {
@@ -2362,7 +2434,7 @@ type StoredVersion struct {
 
 func (x *StoredVersion) Reset() {
 	*x = StoredVersion{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[28]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2374,7 +2446,7 @@ func (x *StoredVersion) String() string {
 func (*StoredVersion) ProtoMessage() {}
 
 func (x *StoredVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[28]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2387,7 +2459,7 @@ func (x *StoredVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredVersion.ProtoReflect.Descriptor instead.
 func (*StoredVersion) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{28}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StoredVersion) GetObjectId() uint64 {
@@ -2469,7 +2541,7 @@ type StoredExit struct {
 
 func (x *StoredExit) Reset() {
 	*x = StoredExit{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[29]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2481,7 +2553,7 @@ func (x *StoredExit) String() string {
 func (*StoredExit) ProtoMessage() {}
 
 func (x *StoredExit) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[29]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2494,7 +2566,7 @@ func (x *StoredExit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredExit.ProtoReflect.Descriptor instead.
 func (*StoredExit) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{29}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StoredExit) GetExitCode() int32 {
@@ -2544,7 +2616,7 @@ type ListedVersions struct {
 
 func (x *ListedVersions) Reset() {
 	*x = ListedVersions{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[30]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2556,7 +2628,7 @@ func (x *ListedVersions) String() string {
 func (*ListedVersions) ProtoMessage() {}
 
 func (x *ListedVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[30]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2569,7 +2641,7 @@ func (x *ListedVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedVersions.ProtoReflect.Descriptor instead.
 func (*ListedVersions) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{30}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListedVersions) GetVersions() []*ListedVersion {
@@ -2601,7 +2673,7 @@ type ListedVersion struct {
 
 func (x *ListedVersion) Reset() {
 	*x = ListedVersion{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[31]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2613,7 +2685,7 @@ func (x *ListedVersion) String() string {
 func (*ListedVersion) ProtoMessage() {}
 
 func (x *ListedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[31]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2626,7 +2698,7 @@ func (x *ListedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedVersion.ProtoReflect.Descriptor instead.
 func (*ListedVersion) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{31}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListedVersion) GetCheckpoint() *Checkpoint {
@@ -2675,7 +2747,7 @@ type DrawReport struct {
 
 func (x *DrawReport) Reset() {
 	*x = DrawReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[32]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2687,7 +2759,7 @@ func (x *DrawReport) String() string {
 func (*DrawReport) ProtoMessage() {}
 
 func (x *DrawReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[32]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2700,7 +2772,7 @@ func (x *DrawReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawReport.ProtoReflect.Descriptor instead.
 func (*DrawReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{32}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DrawReport) GetInstance() *Instance {
@@ -2721,7 +2793,7 @@ var File_ledger_ledgerpb_report_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\n" +
-	"\x1cledger/ledgerpb/report.proto\x12\fumbra.ledger\x1a%ledger/ledgerpb/fenced_instance.proto\x1a\x1cledger/ledgerpb/ledger.proto\"\xe8\x02\n" +
+	"\x1cledger/ledgerpb/report.proto\x12\fumbra.ledger\x1a%ledger/ledgerpb/fenced_instance.proto\x1a\x1cledger/ledgerpb/ledger.proto\"\x9f\x03\n" +
 	"\fRegistration\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
 	"\bplatform\x18\x02 \x01(\tR\bplatform\x12)\n" +
@@ -2730,7 +2802,12 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x11schedule_sequence\x18\x14 \x01(\x04R\x10scheduleSequence\x12(\n" +
 	"\x0fawaits_schedule\x18\x98\x02 \x01(\bR\x0eawaitsSchedule\x127\n" +
 	"\x06points\x18\xa4\x03 \x03(\v2\x1e.umbra.ledger.CheckpointReportR\x06points\x129\n" +
-	"\x18announces_contact_report\x18\xec\x04 \x01(\bR\x16announcesContactReport\"\xe0\x01\n" +
+	"\x18announces_contact_report\x18\xec\x04 \x01(\bR\x16announcesContactReport\x125\n" +
+	"\x06ledger\x18\xd8\x04 \x01(\v2\x1c.umbra.ledger.LedgerIdentityR\x06ledger\"`\n" +
+	"\x0eLedgerIdentity\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
+	"\tledger_id\x18\x02 \x01(\x03R\bledgerId\x12\x1b\n" +
+	"\tjoined_at\x18\x03 \x01(\x03R\bjoinedAt\"\xe0\x01\n" +
 	"\rContactReport\x126\n" +
 	"\astarted\x18\x01 \x03(\v2\x1c.umbra.ledger.ProgressReportR\astarted\x12,\n" +
 	"\x05ended\x18\x02 \x03(\v2\x16.umbra.ledger.InstanceR\x05ended\x121\n" +
@@ -2952,137 +3029,139 @@ func file_ledger_ledgerpb_report_proto_rawDescGZIP() []byte {
 	return file_ledger_ledgerpb_report_proto_rawDescData
 }
 
-var file_ledger_ledgerpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_ledger_ledgerpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_ledger_ledgerpb_report_proto_goTypes = []any{
 	(*Registration)(nil),         // 0: umbra.ledger.Registration
-	(*ContactReport)(nil),        // 1: umbra.ledger.ContactReport
-	(*Instance)(nil),             // 2: umbra.ledger.Instance
-	(*Report)(nil),               // 3: umbra.ledger.Report
-	(*Claim)(nil),                // 4: umbra.ledger.Claim
-	(*ClaimReport)(nil),          // 5: umbra.ledger.ClaimReport
-	(*HandoffOffer)(nil),         // 6: umbra.ledger.HandoffOffer
-	(*JobEndReport)(nil),         // 7: umbra.ledger.JobEndReport
-	(*StopReport)(nil),           // 8: umbra.ledger.StopReport
-	(*PreparationReport)(nil),    // 9: umbra.ledger.PreparationReport
-	(*RestoreWaitReport)(nil),    // 10: umbra.ledger.RestoreWaitReport
-	(*DiskReport)(nil),           // 11: umbra.ledger.DiskReport
-	(*UnpackingReport)(nil),      // 12: umbra.ledger.UnpackingReport
-	(*StateSizeReport)(nil),      // 13: umbra.ledger.StateSizeReport
-	(*OverheadReport)(nil),       // 14: umbra.ledger.OverheadReport
-	(*SensorReport)(nil),         // 15: umbra.ledger.SensorReport
-	(*ProgressReport)(nil),       // 16: umbra.ledger.ProgressReport
-	(*Receipt)(nil),              // 17: umbra.ledger.Receipt
-	(*CheckpointReport)(nil),     // 18: umbra.ledger.CheckpointReport
-	(*ExitReport)(nil),           // 19: umbra.ledger.ExitReport
-	(*MoveProgressReport)(nil),   // 20: umbra.ledger.MoveProgressReport
-	(*MoveFailureReport)(nil),    // 21: umbra.ledger.MoveFailureReport
-	(*CopyReport)(nil),           // 22: umbra.ledger.CopyReport
-	(*ReplicaFailureReport)(nil), // 23: umbra.ledger.ReplicaFailureReport
-	(*InventoryReport)(nil),      // 24: umbra.ledger.InventoryReport
-	(*DiscardedInstance)(nil),    // 25: umbra.ledger.DiscardedInstance
-	(*TaskNotice)(nil),           // 26: umbra.ledger.TaskNotice
-	(*TaskNotices)(nil),          // 27: umbra.ledger.TaskNotices
-	(*StoredVersion)(nil),        // 28: umbra.ledger.StoredVersion
-	(*StoredExit)(nil),           // 29: umbra.ledger.StoredExit
-	(*ListedVersions)(nil),       // 30: umbra.ledger.ListedVersions
-	(*ListedVersion)(nil),        // 31: umbra.ledger.ListedVersion
-	(*DrawReport)(nil),           // 32: umbra.ledger.DrawReport
-	(*Agent)(nil),                // 33: umbra.ledger.Agent
-	(*MissingResultReport)(nil),  // 34: umbra.ledger.MissingResultReport
-	(*Task)(nil),                 // 35: umbra.ledger.Task
-	(*Checkpoint)(nil),           // 36: umbra.ledger.Checkpoint
-	(*Usage)(nil),                // 37: umbra.ledger.Usage
-	(*EngineFault)(nil),          // 38: umbra.ledger.EngineFault
-	(*LimitStep)(nil),            // 39: umbra.ledger.LimitStep
-	(*Cell)(nil),                 // 40: umbra.ledger.Cell
-	(*UnsavedLogs)(nil),          // 41: umbra.ledger.UnsavedLogs
-	(*Amendment)(nil),            // 42: umbra.ledger.Amendment
-	(*Content)(nil),              // 43: umbra.ledger.Content
-	(*Decision)(nil),             // 44: umbra.ledger.Decision
-	(*Replica)(nil),              // 45: umbra.ledger.Replica
+	(*LedgerIdentity)(nil),       // 1: umbra.ledger.LedgerIdentity
+	(*ContactReport)(nil),        // 2: umbra.ledger.ContactReport
+	(*Instance)(nil),             // 3: umbra.ledger.Instance
+	(*Report)(nil),               // 4: umbra.ledger.Report
+	(*Claim)(nil),                // 5: umbra.ledger.Claim
+	(*ClaimReport)(nil),          // 6: umbra.ledger.ClaimReport
+	(*HandoffOffer)(nil),         // 7: umbra.ledger.HandoffOffer
+	(*JobEndReport)(nil),         // 8: umbra.ledger.JobEndReport
+	(*StopReport)(nil),           // 9: umbra.ledger.StopReport
+	(*PreparationReport)(nil),    // 10: umbra.ledger.PreparationReport
+	(*RestoreWaitReport)(nil),    // 11: umbra.ledger.RestoreWaitReport
+	(*DiskReport)(nil),           // 12: umbra.ledger.DiskReport
+	(*UnpackingReport)(nil),      // 13: umbra.ledger.UnpackingReport
+	(*StateSizeReport)(nil),      // 14: umbra.ledger.StateSizeReport
+	(*OverheadReport)(nil),       // 15: umbra.ledger.OverheadReport
+	(*SensorReport)(nil),         // 16: umbra.ledger.SensorReport
+	(*ProgressReport)(nil),       // 17: umbra.ledger.ProgressReport
+	(*Receipt)(nil),              // 18: umbra.ledger.Receipt
+	(*CheckpointReport)(nil),     // 19: umbra.ledger.CheckpointReport
+	(*ExitReport)(nil),           // 20: umbra.ledger.ExitReport
+	(*MoveProgressReport)(nil),   // 21: umbra.ledger.MoveProgressReport
+	(*MoveFailureReport)(nil),    // 22: umbra.ledger.MoveFailureReport
+	(*CopyReport)(nil),           // 23: umbra.ledger.CopyReport
+	(*ReplicaFailureReport)(nil), // 24: umbra.ledger.ReplicaFailureReport
+	(*InventoryReport)(nil),      // 25: umbra.ledger.InventoryReport
+	(*DiscardedInstance)(nil),    // 26: umbra.ledger.DiscardedInstance
+	(*TaskNotice)(nil),           // 27: umbra.ledger.TaskNotice
+	(*TaskNotices)(nil),          // 28: umbra.ledger.TaskNotices
+	(*StoredVersion)(nil),        // 29: umbra.ledger.StoredVersion
+	(*StoredExit)(nil),           // 30: umbra.ledger.StoredExit
+	(*ListedVersions)(nil),       // 31: umbra.ledger.ListedVersions
+	(*ListedVersion)(nil),        // 32: umbra.ledger.ListedVersion
+	(*DrawReport)(nil),           // 33: umbra.ledger.DrawReport
+	(*Agent)(nil),                // 34: umbra.ledger.Agent
+	(*MissingResultReport)(nil),  // 35: umbra.ledger.MissingResultReport
+	(*Task)(nil),                 // 36: umbra.ledger.Task
+	(*Checkpoint)(nil),           // 37: umbra.ledger.Checkpoint
+	(*Usage)(nil),                // 38: umbra.ledger.Usage
+	(*EngineFault)(nil),          // 39: umbra.ledger.EngineFault
+	(*LimitStep)(nil),            // 40: umbra.ledger.LimitStep
+	(*Cell)(nil),                 // 41: umbra.ledger.Cell
+	(*UnsavedLogs)(nil),          // 42: umbra.ledger.UnsavedLogs
+	(*Amendment)(nil),            // 43: umbra.ledger.Amendment
+	(*Content)(nil),              // 44: umbra.ledger.Content
+	(*Decision)(nil),             // 45: umbra.ledger.Decision
+	(*Replica)(nil),              // 46: umbra.ledger.Replica
 }
 var file_ledger_ledgerpb_report_proto_depIdxs = []int32{
-	33, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
-	2,  // 1: umbra.ledger.Registration.retained:type_name -> umbra.ledger.Instance
-	18, // 2: umbra.ledger.Registration.points:type_name -> umbra.ledger.CheckpointReport
-	16, // 3: umbra.ledger.ContactReport.started:type_name -> umbra.ledger.ProgressReport
-	2,  // 4: umbra.ledger.ContactReport.ended:type_name -> umbra.ledger.Instance
-	5,  // 5: umbra.ledger.ContactReport.claims:type_name -> umbra.ledger.ClaimReport
-	18, // 6: umbra.ledger.ContactReport.points:type_name -> umbra.ledger.CheckpointReport
-	16, // 7: umbra.ledger.Report.progress:type_name -> umbra.ledger.ProgressReport
-	18, // 8: umbra.ledger.Report.checkpoint:type_name -> umbra.ledger.CheckpointReport
-	19, // 9: umbra.ledger.Report.exit:type_name -> umbra.ledger.ExitReport
-	21, // 10: umbra.ledger.Report.move_failure:type_name -> umbra.ledger.MoveFailureReport
-	22, // 11: umbra.ledger.Report.copy:type_name -> umbra.ledger.CopyReport
-	23, // 12: umbra.ledger.Report.replica_failure:type_name -> umbra.ledger.ReplicaFailureReport
-	24, // 13: umbra.ledger.Report.inventory:type_name -> umbra.ledger.InventoryReport
-	15, // 14: umbra.ledger.Report.sensor:type_name -> umbra.ledger.SensorReport
-	11, // 15: umbra.ledger.Report.disk:type_name -> umbra.ledger.DiskReport
-	12, // 16: umbra.ledger.Report.unpacking:type_name -> umbra.ledger.UnpackingReport
-	13, // 17: umbra.ledger.Report.state_size:type_name -> umbra.ledger.StateSizeReport
-	32, // 18: umbra.ledger.Report.draw:type_name -> umbra.ledger.DrawReport
-	14, // 19: umbra.ledger.Report.overhead:type_name -> umbra.ledger.OverheadReport
-	10, // 20: umbra.ledger.Report.restore_wait:type_name -> umbra.ledger.RestoreWaitReport
-	9,  // 21: umbra.ledger.Report.preparation:type_name -> umbra.ledger.PreparationReport
-	20, // 22: umbra.ledger.Report.move_progress:type_name -> umbra.ledger.MoveProgressReport
-	7,  // 23: umbra.ledger.Report.job_end:type_name -> umbra.ledger.JobEndReport
-	34, // 24: umbra.ledger.Report.missing_result:type_name -> umbra.ledger.MissingResultReport
-	8,  // 25: umbra.ledger.Report.stop:type_name -> umbra.ledger.StopReport
-	5,  // 26: umbra.ledger.Report.claim:type_name -> umbra.ledger.ClaimReport
-	1,  // 27: umbra.ledger.Report.contact:type_name -> umbra.ledger.ContactReport
-	2,  // 28: umbra.ledger.Claim.dispatched:type_name -> umbra.ledger.Instance
-	18, // 29: umbra.ledger.Claim.resume_point:type_name -> umbra.ledger.CheckpointReport
-	4,  // 30: umbra.ledger.ClaimReport.claim:type_name -> umbra.ledger.Claim
-	18, // 31: umbra.ledger.ClaimReport.last_point:type_name -> umbra.ledger.CheckpointReport
-	35, // 32: umbra.ledger.HandoffOffer.task:type_name -> umbra.ledger.Task
-	18, // 33: umbra.ledger.HandoffOffer.resume_point:type_name -> umbra.ledger.CheckpointReport
-	19, // 34: umbra.ledger.HandoffOffer.exit:type_name -> umbra.ledger.ExitReport
-	2,  // 35: umbra.ledger.JobEndReport.instance:type_name -> umbra.ledger.Instance
-	2,  // 36: umbra.ledger.StopReport.instance:type_name -> umbra.ledger.Instance
-	2,  // 37: umbra.ledger.PreparationReport.instance:type_name -> umbra.ledger.Instance
-	2,  // 38: umbra.ledger.RestoreWaitReport.instance:type_name -> umbra.ledger.Instance
-	2,  // 39: umbra.ledger.UnpackingReport.instance:type_name -> umbra.ledger.Instance
-	2,  // 40: umbra.ledger.StateSizeReport.instance:type_name -> umbra.ledger.Instance
-	2,  // 41: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
-	2,  // 42: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
-	36, // 43: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
-	17, // 44: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
-	37, // 45: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
-	2,  // 46: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
-	36, // 47: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
-	17, // 48: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
-	38, // 49: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
-	37, // 50: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
-	18, // 51: umbra.ledger.ExitReport.point:type_name -> umbra.ledger.CheckpointReport
-	4,  // 52: umbra.ledger.ExitReport.claim:type_name -> umbra.ledger.Claim
-	18, // 53: umbra.ledger.ExitReport.last_point:type_name -> umbra.ledger.CheckpointReport
-	2,  // 54: umbra.ledger.MoveProgressReport.instance:type_name -> umbra.ledger.Instance
-	2,  // 55: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
-	28, // 56: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
-	39, // 57: umbra.ledger.InventoryReport.sensed_limit:type_name -> umbra.ledger.LimitStep
-	26, // 58: umbra.ledger.InventoryReport.notices:type_name -> umbra.ledger.TaskNotice
-	40, // 59: umbra.ledger.InventoryReport.previous_record:type_name -> umbra.ledger.Cell
-	25, // 60: umbra.ledger.InventoryReport.discarded_instances:type_name -> umbra.ledger.DiscardedInstance
-	41, // 61: umbra.ledger.DiscardedInstance.logs:type_name -> umbra.ledger.UnsavedLogs
-	42, // 62: umbra.ledger.TaskNotice.amendment:type_name -> umbra.ledger.Amendment
-	28, // 63: umbra.ledger.TaskNotice.requeue:type_name -> umbra.ledger.StoredVersion
-	43, // 64: umbra.ledger.TaskNotice.last_version:type_name -> umbra.ledger.Content
-	42, // 65: umbra.ledger.TaskNotice.final_amendment:type_name -> umbra.ledger.Amendment
-	44, // 66: umbra.ledger.TaskNotice.rejection:type_name -> umbra.ledger.Decision
-	26, // 67: umbra.ledger.TaskNotices.notices:type_name -> umbra.ledger.TaskNotice
-	36, // 68: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	29, // 69: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
-	31, // 70: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
-	41, // 71: umbra.ledger.ListedVersions.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
-	36, // 72: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	29, // 73: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
-	45, // 74: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
-	2,  // 75: umbra.ledger.DrawReport.instance:type_name -> umbra.ledger.Instance
-	76, // [76:76] is the sub-list for method output_type
-	76, // [76:76] is the sub-list for method input_type
-	76, // [76:76] is the sub-list for extension type_name
-	76, // [76:76] is the sub-list for extension extendee
-	0,  // [0:76] is the sub-list for field type_name
+	34, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
+	3,  // 1: umbra.ledger.Registration.retained:type_name -> umbra.ledger.Instance
+	19, // 2: umbra.ledger.Registration.points:type_name -> umbra.ledger.CheckpointReport
+	1,  // 3: umbra.ledger.Registration.ledger:type_name -> umbra.ledger.LedgerIdentity
+	17, // 4: umbra.ledger.ContactReport.started:type_name -> umbra.ledger.ProgressReport
+	3,  // 5: umbra.ledger.ContactReport.ended:type_name -> umbra.ledger.Instance
+	6,  // 6: umbra.ledger.ContactReport.claims:type_name -> umbra.ledger.ClaimReport
+	19, // 7: umbra.ledger.ContactReport.points:type_name -> umbra.ledger.CheckpointReport
+	17, // 8: umbra.ledger.Report.progress:type_name -> umbra.ledger.ProgressReport
+	19, // 9: umbra.ledger.Report.checkpoint:type_name -> umbra.ledger.CheckpointReport
+	20, // 10: umbra.ledger.Report.exit:type_name -> umbra.ledger.ExitReport
+	22, // 11: umbra.ledger.Report.move_failure:type_name -> umbra.ledger.MoveFailureReport
+	23, // 12: umbra.ledger.Report.copy:type_name -> umbra.ledger.CopyReport
+	24, // 13: umbra.ledger.Report.replica_failure:type_name -> umbra.ledger.ReplicaFailureReport
+	25, // 14: umbra.ledger.Report.inventory:type_name -> umbra.ledger.InventoryReport
+	16, // 15: umbra.ledger.Report.sensor:type_name -> umbra.ledger.SensorReport
+	12, // 16: umbra.ledger.Report.disk:type_name -> umbra.ledger.DiskReport
+	13, // 17: umbra.ledger.Report.unpacking:type_name -> umbra.ledger.UnpackingReport
+	14, // 18: umbra.ledger.Report.state_size:type_name -> umbra.ledger.StateSizeReport
+	33, // 19: umbra.ledger.Report.draw:type_name -> umbra.ledger.DrawReport
+	15, // 20: umbra.ledger.Report.overhead:type_name -> umbra.ledger.OverheadReport
+	11, // 21: umbra.ledger.Report.restore_wait:type_name -> umbra.ledger.RestoreWaitReport
+	10, // 22: umbra.ledger.Report.preparation:type_name -> umbra.ledger.PreparationReport
+	21, // 23: umbra.ledger.Report.move_progress:type_name -> umbra.ledger.MoveProgressReport
+	8,  // 24: umbra.ledger.Report.job_end:type_name -> umbra.ledger.JobEndReport
+	35, // 25: umbra.ledger.Report.missing_result:type_name -> umbra.ledger.MissingResultReport
+	9,  // 26: umbra.ledger.Report.stop:type_name -> umbra.ledger.StopReport
+	6,  // 27: umbra.ledger.Report.claim:type_name -> umbra.ledger.ClaimReport
+	2,  // 28: umbra.ledger.Report.contact:type_name -> umbra.ledger.ContactReport
+	3,  // 29: umbra.ledger.Claim.dispatched:type_name -> umbra.ledger.Instance
+	19, // 30: umbra.ledger.Claim.resume_point:type_name -> umbra.ledger.CheckpointReport
+	5,  // 31: umbra.ledger.ClaimReport.claim:type_name -> umbra.ledger.Claim
+	19, // 32: umbra.ledger.ClaimReport.last_point:type_name -> umbra.ledger.CheckpointReport
+	36, // 33: umbra.ledger.HandoffOffer.task:type_name -> umbra.ledger.Task
+	19, // 34: umbra.ledger.HandoffOffer.resume_point:type_name -> umbra.ledger.CheckpointReport
+	20, // 35: umbra.ledger.HandoffOffer.exit:type_name -> umbra.ledger.ExitReport
+	3,  // 36: umbra.ledger.JobEndReport.instance:type_name -> umbra.ledger.Instance
+	3,  // 37: umbra.ledger.StopReport.instance:type_name -> umbra.ledger.Instance
+	3,  // 38: umbra.ledger.PreparationReport.instance:type_name -> umbra.ledger.Instance
+	3,  // 39: umbra.ledger.RestoreWaitReport.instance:type_name -> umbra.ledger.Instance
+	3,  // 40: umbra.ledger.UnpackingReport.instance:type_name -> umbra.ledger.Instance
+	3,  // 41: umbra.ledger.StateSizeReport.instance:type_name -> umbra.ledger.Instance
+	3,  // 42: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
+	3,  // 43: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
+	37, // 44: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
+	18, // 45: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
+	38, // 46: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
+	3,  // 47: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
+	37, // 48: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
+	18, // 49: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
+	39, // 50: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
+	38, // 51: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
+	19, // 52: umbra.ledger.ExitReport.point:type_name -> umbra.ledger.CheckpointReport
+	5,  // 53: umbra.ledger.ExitReport.claim:type_name -> umbra.ledger.Claim
+	19, // 54: umbra.ledger.ExitReport.last_point:type_name -> umbra.ledger.CheckpointReport
+	3,  // 55: umbra.ledger.MoveProgressReport.instance:type_name -> umbra.ledger.Instance
+	3,  // 56: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
+	29, // 57: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
+	40, // 58: umbra.ledger.InventoryReport.sensed_limit:type_name -> umbra.ledger.LimitStep
+	27, // 59: umbra.ledger.InventoryReport.notices:type_name -> umbra.ledger.TaskNotice
+	41, // 60: umbra.ledger.InventoryReport.previous_record:type_name -> umbra.ledger.Cell
+	26, // 61: umbra.ledger.InventoryReport.discarded_instances:type_name -> umbra.ledger.DiscardedInstance
+	42, // 62: umbra.ledger.DiscardedInstance.logs:type_name -> umbra.ledger.UnsavedLogs
+	43, // 63: umbra.ledger.TaskNotice.amendment:type_name -> umbra.ledger.Amendment
+	29, // 64: umbra.ledger.TaskNotice.requeue:type_name -> umbra.ledger.StoredVersion
+	44, // 65: umbra.ledger.TaskNotice.last_version:type_name -> umbra.ledger.Content
+	43, // 66: umbra.ledger.TaskNotice.final_amendment:type_name -> umbra.ledger.Amendment
+	45, // 67: umbra.ledger.TaskNotice.rejection:type_name -> umbra.ledger.Decision
+	27, // 68: umbra.ledger.TaskNotices.notices:type_name -> umbra.ledger.TaskNotice
+	37, // 69: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	30, // 70: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
+	32, // 71: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
+	42, // 72: umbra.ledger.ListedVersions.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
+	37, // 73: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	30, // 74: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
+	46, // 75: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
+	3,  // 76: umbra.ledger.DrawReport.instance:type_name -> umbra.ledger.Instance
+	77, // [77:77] is the sub-list for method output_type
+	77, // [77:77] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_report_proto_init() }
@@ -3092,7 +3171,7 @@ func file_ledger_ledgerpb_report_proto_init() {
 	}
 	file_ledger_ledgerpb_fenced_instance_proto_init()
 	file_ledger_ledgerpb_ledger_proto_init()
-	file_ledger_ledgerpb_report_proto_msgTypes[3].OneofWrappers = []any{
+	file_ledger_ledgerpb_report_proto_msgTypes[4].OneofWrappers = []any{
 		(*Report_Progress)(nil),
 		(*Report_Checkpoint)(nil),
 		(*Report_Exit)(nil),
@@ -3121,7 +3200,7 @@ func file_ledger_ledgerpb_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_report_proto_rawDesc), len(file_ledger_ledgerpb_report_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,6 +33,10 @@ func (m *Monitor) connectCell(now int64, registration *ledgerpb.Registration) *l
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "the agent of cell %q has seen sequence=%d, and the shard is at %d; "+
 			"if the cluster was created again, restart the agent with an empty data directory", registration.Cell, registration.ScheduleSequence, m.state.Sequence())
 	}
+	if err := m.state.CheckLedgerID(registration.Ledger.GetLedgerId()); err != nil {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "cell %q is of another cluster: %v; "+
+			"if the cluster was created again, restore the first one, or restart the agent with an empty data directory", registration.Cell, err)
+	}
 	cell := m.state.Cell(registration.Cell)
 	var record *ledgerpb.Cell
 	if cell != nil {
@@ -77,6 +81,7 @@ func (m *Monitor) connectCell(now int64, registration *ledgerpb.Registration) *l
 			transaction.Settings = []*ledgerpb.Setting{{Key: ledger.NewDiskPrefix + record.Name, Value: strconv.AppendBool(nil, previous != nil), Revision: transaction.Sequence}}
 		}
 	}
+	m.state.AssignLedgerID(transaction)
 	record.Agent = agent
 	if !isFencedForDisk(record) {
 		record.Liveness = liveness

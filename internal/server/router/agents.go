@@ -33,6 +33,8 @@ type PreviousShard struct {
 	ID uint32
 	// RegisteredAt is SessionRequest.RegisteredAt.
 	RegisteredAt int64
+	// Ledger is Registration.Ledger, or nil.
+	Ledger *ledgerpb.LedgerIdentity
 }
 
 // RegisterAgentService registers agentpb.AgentService. The caller restricts it to agents.
@@ -100,7 +102,7 @@ func (s *agentService) OpenSession(stream agentpb.AgentService_OpenSessionServer
 			owned.inspectInventory = s.router.config.InspectInventory
 		}
 		err := replica.ServeSession(owned, first, func(registration *ledgerpb.Registration) error {
-			err := s.authorizeRegistration(stream.Context(), &PreviousShard{ID: shardID, RegisteredAt: registeredAt}, registration)
+			err := s.authorizeRegistration(stream.Context(), &PreviousShard{ID: shardID, RegisteredAt: registeredAt, Ledger: registration.Ledger}, registration)
 			if err == nil {
 				owned.addPlatform(registration.Platform)
 			}
@@ -138,6 +140,9 @@ func (s *agentService) authorizeRegistration(ctx context.Context, sessionShard *
 	}
 	if owner != sessionShard.ID {
 		return fmt.Errorf("platform=%q belongs to shard %d, not %d; restart the agent to join that shard", registration.Platform, owner, sessionShard.ID)
+	}
+	if registration.Ledger.GetShard() != owner {
+		registration.Ledger = nil // AuthorizeAgent has found that the other shard has released the platform.
 	}
 	return nil
 }
