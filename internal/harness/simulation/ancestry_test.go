@@ -1,0 +1,90 @@
+package simulation
+
+import (
+	"testing"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// Each seed broke a task's chain of outputs in 0.4.0; see journal/version-ancestry.md.
+func TestSeedsThatBrokeAChainOfOutputs(t *testing.T) {
+	for seed, workload := range map[uint64]Workload{8201433: WorkloadPipelines, 8205117: WorkloadPipelines, 8216911: WorkloadContention} {
+		if err := Run(workload, seed, nil).Err; err != nil {
+			t.Errorf("%s seed %d: %v", workload, seed, err)
+		}
+	}
+}
+
+// newVersion returns a version whose last output has digest.
+func newVersion(epoch uint64, digest string) *ledgerpb.Checkpoint {
+	return &ledgerpb.Checkpoint{Content: &ledgerpb.Content{Epoch: epoch, Sequence: 1, ResultTree: []byte("tree:" + digest)}}
+}
+
+func TestCheckerFindsARestoreThatJoinsTwoBranches(t *testing.T) {
+	for name, test := range map[string]struct {
+		checkpointDigest, pointDigest string
+		isViolation                   bool
+	}{
+		"one branch":                   {"left", "left", false},
+		"point of another branch":      {"left", "right", true},
+		"checkpoint of another branch": {"other", "other", true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			old := newRunningTask(1, "job")
+			old.Checkpoint = newVersion(1, "first")
+			checker, tasks := newCheckerWithTasks(old)
+			checker.stagedOutputs = map[string]*umbrav1.Output{"first": {}, "other": {}, "left": {Name: "first"}, "right": {Name: "first"}}
+			checker.lostRecords = map[uint64]*ledgerpb.Task{}
+			tasks[0].Checkpoint, tasks[0].Recovery = newVersion(2, test.checkpointDigest), &ledgerpb.Recovery{Points: []*ledgerpb.Checkpoint{newVersion(3, test.pointDigest)}}
+
+			checker.applyTask(tasks[0])
+
+			expectViolation(t, checker, test.isViolation)
+		})
+	}
+}
+
+func TestCheckerFindsAStageThatHasReadAnUncommittedResult(t *testing.T) {
+	const succeeded, cancelled = ledgerpb.Status_STATUS_SUCCEEDED, ledgerpb.Status_STATUS_CANCELLED
+	for name, test := range map[string]struct {
+		status      ledgerpb.Status
+		digest      string
+		isViolation bool
+	}{
+		"same result under another epoch": {succeeded, "read", false},
+		"another result":                  {succeeded, "other", true},
+		"cancelled producer":              {cancelled, "read", true},
+	} {
+		for _, isReconciling := range []bool{false, true} {
+			t.Run(name, func(t *testing.T) {
+				producer, old := newRunningTask(1, "producer"), newRunningTask(2, "stage")
+				producer.Status, producer.Epoch, producer.Checkpoint = test.status, 3, newVersion(3, test.digest)
+				checker, tasks := newCheckerWithTasks(producer, old)
+				checker.stagedOutputs["result"] = &umbrav1.Output{}
+				checker.readResults[versionKey{id: old.Id, epoch: 1}] = map[uint64]string{producer.Id: "tree:read"}
+				tasks[1].Status, tasks[1].Checkpoint = succeeded, newVersion(1, "result")
+
+				if isReconciling {
+					checker.checkAdoption(old, tasks[1])
+				} else {
+					checker.checkStage(old, tasks[1])
+				}
+
+				expectViolation(t, checker, test.isViolation)
+			})
+		}
+	}
+}
+
+func TestCheckerFindsAStageThatOutlivesItsProducersEpoch(t *testing.T) {
+	for producerEpoch, isViolation := range map[uint64]bool{1: false, 3: true} {
+		producer, stage := newRunningTask(1, "producer"), newRunningTask(2, "stage")
+		producer.Epoch, stage.Dispatch = producerEpoch, &ledgerpb.Dispatch{Epoch: 1, Producers: []*ledgerpb.Producer{{TaskId: 1, Epoch: 1}}}
+		checker, _ := newCheckerWithTasks(producer, stage)
+
+		checker.checkProducers()
+
+		expectViolation(t, checker, isViolation)
+	}
+}
