@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	// neighborProbeTimeout ends a probe of a frozen agent well before the default cell timeout.
+	// After neighborProbeTimeout without a byte, on an idle backplane, a probe has failed until the agent answers.
+	// That finds a frozen agent well before the default cell timeout.
 	neighborProbeTimeout = 2 * time.Second
 	// A probe is repeated after one of these delays.
 	liveNeighborProbeDelay   = 5 * time.Second
@@ -64,12 +65,9 @@ func (p *neighborProber) setSilentCells(ctx context.Context, witness *cell, sile
 
 func (p *neighborProbe) run(ctx context.Context, witness *cell, name string) {
 	for delay := time.Duration(0); wait.Sleep(ctx, delay); {
-		dialCtx, cancel := context.WithTimeout(ctx, neighborProbeTimeout)
-		connection, err := witness.dialPeer(dialCtx, checkpoint.Peer{Name: name, Address: p.address})
-		cancel()
-		p.hasFailed.Store(err != nil)
-		if delay = failedNeighborProbeDelay; err == nil {
-			connection.Close()
+		isLive := witness.transport.ProbePeer(ctx, checkpoint.Peer{Name: name, Address: p.address}, neighborProbeTimeout, p.hasFailed.Store)
+		p.hasFailed.Store(!isLive)
+		if delay = failedNeighborProbeDelay; isLive {
 			delay = liveNeighborProbeDelay
 		}
 	}

@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	handshakeTimeout = 10 * time.Second
+	// handshakeTimeout bounds an accepted handshake. It is long, since the dialer follows its progress and abandons one that stalls.
+	handshakeTimeout = time.Minute
 	// scheduleTimeout is how far this cell's schedule may lag behind a peer's, on an ideal ground link.
 	scheduleTimeout = 3 * time.Second
 	// maxIdleConnectionsPerCell counts those dialed and those accepted.

@@ -1,7 +1,6 @@
 package checkpoint
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -15,6 +14,11 @@ const limiterBurst = 20 * time.Millisecond
 
 // Priority orders transfers: a lower value goes first.
 type Priority int64
+
+// PriorityOrderBits is the number of low bits that order a Priority within its class, which the other bits hold.
+const PriorityOrderBits = 56
+
+func (p Priority) getClass() Priority { return p >> PriorityOrderBits }
 
 // rank orders a limiter's waiters by priority, then by their transfer's start.
 type rank struct {
@@ -144,9 +148,7 @@ func (l *Limiter) admitWaiters() {
 			})
 			return
 		}
-		best := slices.MinFunc(l.waiters, func(a, b *waiter) int {
-			return cmp.Or(cmp.Compare(a.rank.priority, b.rank.priority), cmp.Compare(a.rank.transferSequence, b.rank.transferSequence))
-		})
+		best := slices.MinFunc(l.waiters, func(a, b *waiter) int { return a.rank.compare(b.rank) })
 		if best.rank.priority > l.maxPriority {
 			return
 		}

@@ -56,6 +56,7 @@ func listFailureSentinels() map[pb.FailureCode]error {
 		pb.FailureCode_FAILURE_CODE_CONFLICT:     ErrConflict,
 		pb.FailureCode_FAILURE_CODE_UNAUTHORIZED: ErrUnauthorized,
 		pb.FailureCode_FAILURE_CODE_UNREACHABLE:  ErrUnreachable,
+		pb.FailureCode_FAILURE_CODE_CONGESTED:    ErrCongested,
 	}
 }
 

@@ -94,6 +94,13 @@ func (p *ConnectionPool) takeConnection(r route) *idleConnection {
 	return newest
 }
 
+// closeConnections closes the idle connections that were dialed on r.
+func (p *ConnectionPool) closeConnections(r route) {
+	for idle := p.takeConnection(r); idle != nil; idle = p.takeConnection(r) {
+		go idle.Close()
+	}
+}
+
 func (p *ConnectionPool) unlinkConnection(c *idleConnection) {
 	c.expiry.Stop()
 	p.idle.Remove(c.element)

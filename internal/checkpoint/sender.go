@@ -30,6 +30,7 @@ var errUnknownChunk = errors.New("a request names a chunk that is not in the ver
 // sender answers a receiver's requests for one version.
 type sender struct {
 	transfer
+	// object is nil while the origin of a push waits for its turn.
 	object *object
 	record *record
 	offer  *pb.Offer
@@ -72,7 +73,7 @@ func (s *sender) inlineChunks(r *record) error {
 // pushChain pushes to the first peer of chain that verifies the version, which
 // then serves the rest. After an error, the remaining receipts hold that error.
 func (s *sender) pushChain(ctx context.Context, chain []Peer) ([]Receipt, error) {
-	receipts := make([]Receipt, len(chain))
+	receipts, startedAt := make([]Receipt, len(chain)), time.Now()
 	var fatalErr error
 	for index, peer := range chain {
 		receipts[index] = Receipt{Peer: peer.Name, Err: fatalErr}
@@ -89,31 +90,64 @@ func (s *sender) pushChain(ctx context.Context, chain []Peer) ([]Receipt, error)
 			fatalErr = err
 		}
 	}
+	for index, receipt := range receipts {
+		if errors.Is(receipt.Err, ErrUnreachable) && !errors.Is(receipt.Err, ErrCongested) && s.link.wasCongestedSince(startedAt) {
+			receipts[index].Err = &remoteError{receipt.Err.Error() + " (on a congested link)", ErrCongested}
+		}
+	}
 	return receipts, fatalErr
 }
 
-// push sends to the first peer of chain, and returns the receipts of all of chain.
+// push sends to the first peer of chain in its turn, and returns the receipts of all of chain.
 func (s *sender) push(ctx context.Context, chain []Peer) ([]Receipt, error) {
-	if idle := s.config.Pool.takeConnection(route{s.Transport, chain[0]}); idle != nil {
-		receipts, wasClosed, err := s.pushOnConnection(ctx, chain, idle.Conn, idle.expiresAt)
-		if !wasClosed {
+	kind, onWait := slotPush, s.closeObject
+	if s.writer != nil {
+		kind, onWait = slotForward, func() {}
+	}
+	for {
+		acquired, err := s.queue.acquireSlot(ctx, kind, s.rank, chain[0], onWait)
+		if err != nil {
+			return nil, err
+		}
+		receipts, wasClosed, err := s.pushInSlot(ctx, chain, acquired)
+		if !wasClosed || acquired.pooled == nil {
+			s.queue.releaseSlot(ctx, acquired, err)
 			return receipts, err
 		}
+		s.config.Pool.closeConnections(route{s.Transport, chain[0]}) // Those have been idle for longer.
+		s.queue.releaseSlot(ctx, acquired, nil)
 	}
-	conn, err := s.dialPeer(ctx, chain[0])
-	if err != nil {
-		return nil, err
-	}
-	receipts, _, err := s.pushOnConnection(ctx, chain, conn, time.Now().Add(maxConnectionAge))
-	return receipts, err
 }
 
-// pushOnConnection is push on conn, which it then pools or closes. wasClosed tells
-// that the peer had closed conn beforehand.
-func (s *sender) pushOnConnection(ctx context.Context, chain []Peer, conn net.Conn, expiresAt time.Time) (_ []Receipt, wasClosed bool, _ error) {
+// closeObject keeps the transfers in the queue from holding the file descriptors of their packs.
+func (s *sender) closeObject() {
+	if s.object != nil {
+		s.object.close()
+		s.object = nil
+	}
+}
+
+// pushInSlot is push on the slot's connection, which it then pools or closes. wasClosed tells
+// that the peer had closed that connection beforehand.
+func (s *sender) pushInSlot(ctx context.Context, chain []Peer, acquired *slot) (_ []Receipt, wasClosed bool, err error) {
+	var conn net.Conn
+	expiresAt := time.Now().Add(maxConnectionAge)
+	if acquired.pooled != nil {
+		conn, expiresAt = acquired.pooled.Conn, acquired.pooled.expiresAt
+	} else if conn, err = s.dialInSlot(ctx, acquired); err != nil {
+		return nil, false, err
+	}
+	if s.object == nil {
+		if s.object, _, err = s.config.Store.openVersion(s.id, s.version); err != nil {
+			s.readErr.Store(new(err))
+			conn.Close()
+			return nil, false, err
+		}
+	}
 	peer, hello := chain[0], s.newHello(pb.Operation_OPERATION_PUSH)
 	hello.Chain = encodeChain(chain[1:])
-	main := newStream(ctx, conn, peer.Name, s.config.StallTimeout)
+	main := newStream(ctx, conn, peer.Name, &s.link)
+	main.onProgress = acquired.recordProgress
 	var extraStreams sync.WaitGroup
 	defer extraStreams.Wait()
 	defer main.close()
@@ -136,6 +170,7 @@ func (s *sender) pushOnConnection(ctx context.Context, chain []Peer, conn net.Co
 	}
 	receipts, err := main.decodeReceipts(chain, encoded)
 	if err == nil && main.detach() {
+		s.link.recordSuccess()
 		s.config.Pool.addConnection(conn, route{s.Transport, peer}, expiresAt)
 	}
 	return receipts, false, err
@@ -146,7 +181,7 @@ func (s *sender) pushOnConnection(ctx context.Context, chain []Peer, conn net.Co
 func (s *sender) serveExtraStream(main *stream, peer Peer, token string) {
 	hello := s.newHello(pb.Operation_OPERATION_JOIN)
 	hello.JoinToken = token
-	extra, err := s.dialStream(main.ctx, peer, hello)
+	extra, err := s.dialExtraStream(main.ctx, peer, hello)
 	if err != nil {
 		return
 	}

@@ -48,9 +48,9 @@ const (
 // waits for a limiter or a disk is distinguishable from one that has stalled.
 // One goroutine may read while several write.
 type stream struct {
-	conn         net.Conn
-	peerName     string
-	stallTimeout time.Duration
+	conn     net.Conn
+	peerName string
+	link     *linkMonitor
 	// capability is Access.Capability.
 	capability []byte
 	// ctx ends, and conn closes, on close or when the parent context ends.
@@ -64,18 +64,20 @@ type stream struct {
 
 	// Only the reader uses the rest.
 	payload buffer
-	// readDeadline is that of conn. isIdle keeps it from being extended.
-	readDeadline time.Time
-	isIdle       bool
+	// renewalAt is when the read deadline of conn is next extended. While isIdle it is not.
+	renewalAt time.Time
+	isIdle    bool
 	// hasReadFrame ignores heartbeats, which may be left from the previous stream on conn.
 	hasReadFrame bool
+	// onProgress, if not nil, follows each read.
+	onProgress func()
 	// permit is set on the accepting side, once it has authorized the transfer.
 	permit Permit
 }
 
 // newStream returns a stream that sends no heartbeats yet.
-func newStream(ctx context.Context, conn net.Conn, peerName string, stallTimeout time.Duration) *stream {
-	s := &stream{conn: conn, peerName: peerName, stallTimeout: stallTimeout}
+func newStream(ctx context.Context, conn net.Conn, peerName string, link *linkMonitor) *stream {
+	s := &stream{conn: conn, peerName: peerName, link: link}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	s.keepOpen = context.AfterFunc(s.ctx, func() { conn.Close() })
 	return s
@@ -94,7 +96,7 @@ func (s *stream) detach() bool {
 }
 
 func (s *stream) sendHeartbeats() {
-	ticker := time.NewTicker(s.stallTimeout / heartbeatsPerTimeout)
+	ticker := time.NewTicker(s.link.getHeartbeatInterval())
 	defer ticker.Stop()
 	for {
 		select {
@@ -124,17 +126,27 @@ func (s *stream) newProtocolError(format string, arguments ...any) error {
 	return fmt.Errorf("%s sent %s: %w", s.peerName, fmt.Sprintf(format, arguments...), ErrCorrupt)
 }
 
-// Read reads from the connection, and fails if nothing arrives within the stall
-// timeout.
+// Read reads from the connection, and fails if nothing arrives within the link's timeout.
 func (s *stream) Read(data []byte) (int, error) {
-	// Setting a deadline is costly, so it is set a heartbeat late and renewed once that is used up.
-	if deadline := time.Now().Add(s.stallTimeout); !s.isIdle && s.readDeadline.Before(deadline) {
-		s.readDeadline = deadline.Add(s.stallTimeout / heartbeatsPerTimeout)
-		if err := s.conn.SetReadDeadline(s.readDeadline); err != nil {
+	if s.isIdle {
+		return s.conn.Read(data)
+	}
+	// Setting a deadline is costly, so it is renewed once a heartbeat interval, and set that much later.
+	startedAt, interval := time.Now(), s.link.getHeartbeatInterval()
+	if !startedAt.Before(s.renewalAt) {
+		s.renewalAt = startedAt.Add(interval)
+		if err := s.conn.SetReadDeadline(s.renewalAt.Add(s.link.getTimeout())); err != nil {
 			return 0, err
 		}
 	}
-	return s.conn.Read(data)
+	byteCount, err := s.conn.Read(data)
+	if byteCount > 0 {
+		s.link.recordDelay(time.Since(startedAt) - interval)
+		if s.onProgress != nil {
+			s.onProgress()
+		}
+	}
+	return byteCount, err
 }
 
 // readFrame returns the next frame that is not a heartbeat. The payload is valid
@@ -253,7 +265,7 @@ func (s *stream) finish(receipts []*pb.Receipt, failure error) {
 	if errors.Is(failure, ErrUnreachable) {
 		return
 	}
-	timer := time.AfterFunc(s.stallTimeout, s.close)
+	timer := time.AfterFunc(s.link.getTimeout(), s.close)
 	defer timer.Stop()
 	if s.writeMessage(frameOutcome, &pb.Outcome{Receipts: receipts, Failure: encodeFailure(failure)}) == nil {
 		_, _ = io.Copy(io.Discard, s) // any error also means that the peer is done

@@ -58,7 +58,7 @@ type Receipt struct {
 type TransportConfig struct {
 	Store *Store
 	// Dial returns a connection whose other end is authenticated as peer.Name.
-	// Its context bounds only the dial.
+	// Its context bounds only the dial, and has a [progress.GetObserver] to call whenever the peer has answered.
 	Dial func(ctx context.Context, peer Peer) (net.Conn, error)
 	// Authorize is called for each accepted transfer, and may block.
 	Authorize func(ctx context.Context, access Access) (Permit, error)
@@ -89,14 +89,15 @@ type TransportConfig struct {
 	OnAbandoned func(byteCount int64)
 	// Pool keeps connections for further pushes. Nil keeps none.
 	Pool *ConnectionPool
-	// StallTimeout is how long a peer may send nothing. The default is 10 s.
+	// StallTimeout is how long a peer may send nothing on an idle link. The default is 10 s.
 	StallTimeout time.Duration
 }
 
-// Transport sends and receives the versions of one store. It is safe for
-// concurrent use, and holds nothing between calls.
+// Transport sends and receives the versions of one store. It is safe for concurrent use.
 type Transport struct {
 	config               TransportConfig
+	link                 linkMonitor
+	queue                transferQueue
 	lastTransferSequence atomic.Uint64
 	awaitedBytes         atomic.Int64
 	// pendingJoins maps a joinKey to the channel that awaits the stream.
@@ -145,7 +146,9 @@ func (t *Transport) abandonBytes(byteCount int64) {
 func NewTransport(config TransportConfig) *Transport {
 	config.StallTimeout = cmp.Or(config.StallTimeout, defaultStallTimeout)
 	config.Pool = cmp.Or(config.Pool, NewConnectionPool(0))
-	return &Transport{config: config}
+	t := &Transport{config: config, link: linkMonitor{stallTimeout: config.StallTimeout}}
+	t.queue = transferQueue{transport: t, backoffs: map[Peer]peerBackoff{}}
+	return t
 }
 
 // transfer is what the streams of one transfer share on one cell.
@@ -177,31 +180,6 @@ func (t transfer) newHello(operation pb.Operation) *pb.Hello {
 	}
 }
 
-// dialStream opens a stream that lives until ctx ends, and sends hello.
-func (t *Transport) dialStream(ctx context.Context, peer Peer, hello *pb.Hello) (*stream, error) {
-	conn, err := t.dialPeer(ctx, peer)
-	if err != nil {
-		return nil, err
-	}
-	s := newStream(ctx, conn, peer.Name, t.config.StallTimeout)
-	if err := s.writeMessage(frameHello, hello); err != nil {
-		s.close()
-		return nil, err
-	}
-	go s.sendHeartbeats()
-	return s, nil
-}
-
-func (t *Transport) dialPeer(ctx context.Context, peer Peer) (net.Conn, error) {
-	dialCtx, cancel := context.WithTimeout(ctx, t.config.StallTimeout)
-	defer cancel()
-	conn, err := t.config.Dial(dialCtx, peer)
-	if err != nil {
-		return nil, cmp.Or(context.Cause(ctx), fmt.Errorf("dial %s: %w: %w", peer.Name, ErrUnreachable, err))
-	}
-	return conn, nil
-}
-
 // Replicate copies a version along chain: this cell sends the missing chunks to
 // the first peer, which forwards to the second while it receives, and so on. A
 // peer that fails is skipped. Replicate returns one receipt per peer, in order.
@@ -216,8 +194,8 @@ func (t *Transport) ReplicateWithOptions(ctx context.Context, id ObjectID, versi
 	if err != nil {
 		return nil, err
 	}
-	defer o.close()
 	s := t.newTransfer(id, version, priority).newSender(o, stored)
+	defer s.closeObject()
 	s.options = options
 	if err := s.inlineChunks(stored); err != nil {
 		return nil, err
@@ -234,7 +212,7 @@ func (t *Transport) Fetch(ctx context.Context, holder Peer, id ObjectID, version
 		return Snapshot{}, err
 	}
 	r.openStream = func(ctx context.Context) (*stream, error) {
-		extra, err := t.dialStream(ctx, holder, hello)
+		extra, err := t.dialExtraStream(ctx, holder, hello)
 		if err != nil {
 			return nil, err
 		}
@@ -255,7 +233,7 @@ func (t *Transport) Accept(ctx context.Context, peerName string, conn net.Conn) 
 	defer conn.Close()
 	expiresAt := time.Now().Add(maxConnectionAge + acceptorGracePeriod)
 	for isReused := false; ; isReused = true {
-		s := newStream(ctx, conn, peerName, t.config.StallTimeout)
+		s := newStream(ctx, conn, peerName, &t.link)
 		var idle *idleConnection
 		s.isIdle = isReused
 		if isReused {

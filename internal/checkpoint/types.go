@@ -28,6 +28,8 @@ var (
 	ErrUnauthorized = errors.New("transfer not authorized")
 	// ErrUnreachable means that the peer is down, disconnected or stalled.
 	ErrUnreachable = errors.New("peer unreachable")
+	// ErrCongested is the ErrUnreachable of a receipt while the link delays other bytes too, and so shows no fault of the peer.
+	ErrCongested = fmt.Errorf("%w on a congested link", ErrUnreachable)
 )
 
 // Format limits. Exceeding one gives [ErrTooLarge].

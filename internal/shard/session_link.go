@@ -17,6 +17,10 @@ type sessionLink struct {
 	receivedAt int64
 	// silentUntil is when the last silence ended that made the cells unreachable, or 0.
 	silentUntil int64
+	// isSilenceRepeated is set if no response was answered between that silence and the previous one, as on a link that is slow and not down.
+	isSilenceRepeated bool
+	// lastEchoedTime is that of the last request.
+	lastEchoedTime int64
 	// unsentSample is the last round trip, until a response has carried it.
 	unsentSample int64
 }
@@ -26,14 +30,17 @@ func (l *sessionLink) observeRequest(now int64, request *agentpb.SessionRequest)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.receivedAt != 0 && now-l.receivedAt >= liveness.UnreachableTimeout+l.status.Allowance {
-		l.silentUntil = now
+		l.silentUntil, l.isSilenceRepeated = now, l.lastEchoedTime < l.silentUntil
 	}
 	// A gap may deliver the last requests of a stream that its agent has long left. They show nothing of what the cell has done since.
 	awaitsSchedule := request.AwaitsSchedules || request.EchoedTime != 0 && request.EchoedTime < l.silentUntil
 	isAcknowledgement = l.status.AwaitsSchedule && !awaitsSchedule
 	l.status, l.receivedAt = liveness.LinkStatus{AwaitsSchedule: awaitsSchedule, LiveNeighbors: request.LiveNeighbors}, now
 	if request.EchoedTime != 0 {
-		l.status.Lag = max(0, now-request.EchoedTime)
+		l.status.Lag, l.lastEchoedTime = max(0, now-request.EchoedTime), request.EchoedTime
+	}
+	// The length of a gap is no round trip. A cell that has died in the gap would keep the allowance for it.
+	if request.EchoedTime != 0 && (request.EchoedTime >= l.silentUntil || l.isSilenceRepeated) {
 		l.unsentSample = min(max(1, l.status.Lag-int64(request.EchoDelay)), roundtrip.MaxAllowance)
 		l.estimator.AddSample(l.unsentSample)
 	}

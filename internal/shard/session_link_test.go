@@ -95,3 +95,15 @@ func TestRequestsFromBeforeAGapAcknowledgeNoSchedule(t *testing.T) {
 		}
 	}
 }
+
+func TestAllowanceIgnoresAGapButFollowsRepeatedSilences(t *testing.T) {
+	var link sessionLink
+	for _, step := range []struct{ now, echoedTime, expectedAllowance int64 }{
+		{1_000, 990, 40}, {25_000, 1_490, 40}, {25_001, 1_990, 40}, {25_600, 25_590, 40}, {30_000, 26_000, 40}, {34_000, 29_990, 8_040},
+	} {
+		link.observeRequest(step.now, &agentpb.SessionRequest{EchoedTime: step.echoedTime})
+		if actual := link.getStatus(step.now).Allowance; actual != step.expectedAllowance {
+			t.Errorf("Allowance at %d = %d, expected %d", step.now, actual, step.expectedAllowance)
+		}
+	}
+}

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
+	"github.com/kobalt-orbital/umbra/internal/base/progress"
 	"github.com/kobalt-orbital/umbra/internal/checkpoint"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 )
@@ -30,7 +31,9 @@ type Route struct {
 
 // Handshake authenticates raw, a connection to the transfer address of
 // targetCell. A server passes an empty sourceCell. After an error raw is closed.
+// It tells the observer of ctx of the connection, and of each answer.
 func Handshake(ctx context.Context, raw net.Conn, credentials *pki.Credentials, sourceCell, targetCell string) (net.Conn, error) {
+	progress.GetObserver(ctx)()
 	connection := newConnection(raw, tls.Client, credentials.NewClientConfig(pki.ExpectCell(targetCell)))
 	err := runHandshake(ctx, connection.progress, func() error {
 		if max(len(sourceCell), len(targetCell)) > math.MaxUint8 {
@@ -73,8 +76,9 @@ func Accept(ctx context.Context, raw net.Conn, credentials *pki.Credentials) (ne
 func runHandshake(ctx context.Context, raw *progressConn, exchange func() error) error {
 	stop := context.AfterFunc(ctx, func() { raw.Close() })
 	startedAt := time.Now()
+	raw.onProgress = progress.GetObserver(ctx)
 	err := exchange()
-	raw.roundTrip = time.Since(startedAt)
+	raw.roundTrip, raw.onProgress = time.Since(startedAt), nil
 	if !stop() {
 		return context.Cause(ctx)
 	}
@@ -102,6 +106,6 @@ var RelayPriority = ComputePriority(core.PurposeFetch, 0)
 
 // ComputePriority orders transfers by purpose, and then by order: a move's attempt, or a result's deadline.
 func ComputePriority(purpose core.Purpose, order uint64) checkpoint.Priority {
-	const orderBits = 56
+	const orderBits = checkpoint.PriorityOrderBits
 	return checkpoint.Priority(uint64(purpose)<<orderBits | order&(1<<orderBits-1))
 }

@@ -22,6 +22,8 @@ type progressConn struct {
 	// timeout is not positive if the deadline is absent or was set in the past.
 	timeout   time.Duration
 	renewedAt time.Time
+	// onProgress, if not nil, follows each successful read.
+	onProgress func()
 }
 
 func (c *progressConn) SetReadDeadline(deadline time.Time) error {
@@ -38,6 +40,9 @@ func (c *progressConn) renewDeadline() error {
 
 func (c *progressConn) Read(data []byte) (int, error) {
 	byteCount, err := c.Conn.Read(data)
+	if err == nil && c.onProgress != nil {
+		c.onProgress()
+	}
 	if err == nil && c.timeout > 0 && time.Since(c.renewedAt) > c.timeout/renewalsPerTimeout {
 		err = c.renewDeadline()
 	}

@@ -44,6 +44,21 @@ func (w *Watchdog) RecordProgress() { w.timer.Reset(time.Duration(w.timeout.Load
 // Suspend stops the timeout until the next call of SetTimeout or RecordProgress.
 func (w *Watchdog) Suspend() { w.timer.Stop() }
 
+type observerKey struct{}
+
+// WithObserver returns a context that asks a dial to call onProgress, on its own goroutine, whenever its peer has answered.
+func WithObserver(parent context.Context, onProgress func()) context.Context {
+	return context.WithValue(parent, observerKey{}, onProgress)
+}
+
+// GetObserver returns the function that WithObserver has added to ctx, or one that does nothing.
+func GetObserver(ctx context.Context) func() {
+	if onProgress, exists := ctx.Value(observerKey{}).(func()); exists {
+		return onProgress
+	}
+	return func() {}
+}
+
 // ObserveDial returns a function like dial that calls onProgress for each new connection, and after each read of at least one byte.
 func ObserveDial(dial DialFunc, onProgress func()) DialFunc {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {

@@ -180,6 +180,7 @@ const (
 	FailureCode_FAILURE_CODE_CONFLICT     FailureCode = 5
 	FailureCode_FAILURE_CODE_UNAUTHORIZED FailureCode = 6
 	FailureCode_FAILURE_CODE_UNREACHABLE  FailureCode = 7
+	FailureCode_FAILURE_CODE_CONGESTED    FailureCode = 8
 )
 
 // Enum value maps for FailureCode.
@@ -193,6 +194,7 @@ var (
 		5: "FAILURE_CODE_CONFLICT",
 		6: "FAILURE_CODE_UNAUTHORIZED",
 		7: "FAILURE_CODE_UNREACHABLE",
+		8: "FAILURE_CODE_CONGESTED",
 	}
 	FailureCode_value = map[string]int32{
 		"FAILURE_CODE_UNSPECIFIED":  0,
@@ -203,6 +205,7 @@ var (
 		"FAILURE_CODE_CONFLICT":     5,
 		"FAILURE_CODE_UNAUTHORIZED": 6,
 		"FAILURE_CODE_UNREACHABLE":  7,
+		"FAILURE_CODE_CONGESTED":    8,
 	}
 )
 
@@ -1583,7 +1586,7 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\x15OPERATION_CHECK_IMAGE\x10\x1e\x12\x1b\n" +
 	"\x17OPERATION_AWAIT_STAGING\x10\x1f\x12\x1e\n" +
 	"\x1aOPERATION_MEASURE_ARTIFACT\x10 \x12\x1c\n" +
-	"\x17OPERATION_OFFER_HANDOFF\x10\xa4\x03*\xf1\x01\n" +
+	"\x17OPERATION_OFFER_HANDOFF\x10\xa4\x03*\x8d\x02\n" +
 	"\vFailureCode\x12\x1c\n" +
 	"\x18FAILURE_CODE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16FAILURE_CODE_NOT_FOUND\x10\x01\x12\x18\n" +
@@ -1592,7 +1595,8 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\x16FAILURE_CODE_TOO_LARGE\x10\x04\x12\x19\n" +
 	"\x15FAILURE_CODE_CONFLICT\x10\x05\x12\x1d\n" +
 	"\x19FAILURE_CODE_UNAUTHORIZED\x10\x06\x12\x1c\n" +
-	"\x18FAILURE_CODE_UNREACHABLE\x10\aBBZ@github.com/kobalt-orbital/umbra/internal/checkpoint/checkpointpbb\x06proto3"
+	"\x18FAILURE_CODE_UNREACHABLE\x10\a\x12\x1a\n" +
+	"\x16FAILURE_CODE_CONGESTED\x10\bBBZ@github.com/kobalt-orbital/umbra/internal/checkpoint/checkpointpbb\x06proto3"
 
 var (
 	file_checkpoint_checkpointpb_checkpoint_proto_rawDescOnce sync.Once

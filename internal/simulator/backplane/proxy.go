@@ -181,12 +181,14 @@ func (p *Proxy) copyBytes(ctx context.Context, r *relay, reader, writer *net.TCP
 		if buffer, byteCount, err = p.readSlice(socket); err != nil {
 			break
 		}
-		r.recordActivity()
+		r.queuedCount.Add(1)
 		err = p.waitForBandwidth(ctx, source.PlatformIndex, target.PlatformIndex, byteCount)
 		if err == nil {
 			err = deliver((*buffer)[:byteCount])
 		}
 		p.buffers.Put(buffer)
+		r.recordActivity()
+		r.queuedCount.Add(-1)
 	}
 	return err
 }

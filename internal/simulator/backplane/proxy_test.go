@@ -168,6 +168,28 @@ func TestFullProxyClosesIdleConnectionsAndKeepsActiveOnes(t *testing.T) {
 	}
 }
 
+func TestFullProxyKeepsConnectionWhoseBytesWaitForTheLink(t *testing.T) {
+	const byteCount = 600 // They take 3 s, which exceeds minIdleTime.
+	fleet := startFleet(t, 10e9, func(connection net.Conn) {
+		_, _ = io.CopyN(io.Discard, connection, byteCount)
+		_, _ = connection.Write([]byte{0})
+	})
+	fleet.maxAcceptedBytes.Store(1)
+	waiting, err := fleet.dialCell(t, "a0", "a0", "b0")
+	if err == nil {
+		_, err = waiting.Write(make([]byte, byteCount))
+	}
+	for index := 0; index < testRelayCount && err == nil; index++ {
+		_, err = fleet.dialCell(t, "a0", "a0", "b0")
+	}
+	if err == nil {
+		_, err = waiting.Read([]byte{0})
+	}
+	if err != nil {
+		t.Error(err)
+	}
+}
+
 func TestProxyRelaysAndMetersBothDirections(t *testing.T) {
 	fleet := startFleet(t, 10e9, func(connection net.Conn) {
 		received, _ := io.ReadAll(connection)

@@ -18,6 +18,8 @@ type relay struct {
 	cancel context.CancelFunc
 	// activeAt is the Unix nanoseconds of its last bytes, or zero during its handshake.
 	activeAt atomic.Int64
+	// queuedCount counts its directions that have bytes waiting for the link.
+	queuedCount atomic.Int64
 }
 
 func (r *relay) recordActivity() { r.activeAt.Store(time.Now().UnixNano()) }
@@ -47,7 +49,7 @@ func (t *relayTable) evictIdleRelays() bool {
 	if len(t.relays) >= t.capacity {
 		idleBefore := time.Now().Add(-minIdleTime).UnixNano()
 		for r := range t.relays {
-			if activeAt := r.activeAt.Load(); activeAt != 0 && activeAt < idleBefore {
+			if activeAt := r.activeAt.Load(); activeAt != 0 && activeAt < idleBefore && r.queuedCount.Load() == 0 {
 				r.cancel()
 				delete(t.relays, r)
 			}
