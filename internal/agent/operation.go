@@ -168,6 +168,9 @@ func (c *cell) replicateVersion(ctx context.Context, operation *core.Operation) 
 			if err == nil {
 				c.agent.Logger.Warn("replica failed", "cell", c.name, "id", operation.ID, "peer", receipt.Peer, "error", receipt.Err)
 			}
+			if errors.Is(receipt.Err, checkpoint.ErrCongested) {
+				result.CongestedCells = append(result.CongestedCells, receipt.Peer)
+			}
 			continue
 		}
 		if result.Receipts == nil {

@@ -69,6 +69,7 @@ type session struct {
 
 	mutex   sync.Mutex
 	reports []*agentpb.NumberedReport
+	merger  reportMerger
 	// unregistered lists the cells that the current stream has yet to register.
 	unregistered []*cell
 }
@@ -199,7 +200,7 @@ func (s *session) runStream(address string) (redirect string, err error) {
 		return "", errors.Join(context.Cause(ctx), err)
 	}
 	s.mutex.Lock()
-	s.reports, s.unregistered = nil, slices.Clone(s.cells)
+	s.reports, s.merger, s.unregistered = nil, reportMerger{}, slices.Clone(s.cells)
 	s.mutex.Unlock()
 	openedAt, record := s.agent.getTime(), s.agent.registeredRecord.Load()
 	state := newStreamState(s.cells)
@@ -323,20 +324,13 @@ func takeBatch[Item any](queue *[]Item, getSize func(Item) int, remaining wait.S
 	return batch[:length]
 }
 
-func (s *session) queueReport(number uint64, report *ledgerpb.Report) {
-	numbered := &agentpb.NumberedReport{Number: number, Report: report}
-	s.mutex.Lock()
-	s.reports = append(s.reports, numbered)
-	s.mutex.Unlock()
-	s.queued.Notify()
-}
-
 func (s *session) applyResponse(ctx context.Context, response *agentpb.SessionResponse, joiner *agentpb.UpdateJoiner, state *streamState) {
 	a, receivedAt := s.agent, s.agent.getTime()
 	if response.RoundTrip != 0 {
 		a.bulkPacer.addSample(receivedAt, s.timer.addSample(int64(response.RoundTrip)))
 		a.linkAllowance.Store(int64(s.timer.getAllowance()))
 	}
+	s.recordResults(response.Results)
 	for _, address := range response.Addresses {
 		s.addresses.Store(address.Cell, address.Address)
 	}

@@ -277,9 +277,8 @@ func (c *Cell) startReplication(j *job) {
 	if record == nil || pending.purpose != PurposeResult && j.handoff == nil && isAnyFetching(record, chain) || c.awaitsGroundLink(record, chain) {
 		return
 	}
-	pending.replicas, pending.probeAt = record.Replicas, c.now+pending.getProbeInterval()
-	pending.replicationStartedAt = c.now
-	j.wakeBy(pending.probeAt)
+	pending.replicas, pending.replicationStartedAt = record.Replicas, c.now
+	j.scheduleProbe(c.now)
 	c.limitHandoff(j)
 	c.startJobOperation(j, &Operation{
 		Kind: OperationReplicate, Content: pending.content, Purpose: pending.purpose, Cells: chain,
@@ -287,12 +286,16 @@ func (c *Cell) startReplication(j *job) {
 	})
 }
 
-// getProbeInterval is short if a job or a result waits for the commit.
-func (pending *commit) getProbeInterval() int64 {
-	if pending.purpose == PurposePeriodic {
-		return 5_000
+// scheduleProbe sets the commit's probeAt. The interval is short if a job or a result waits
+// for the commit, and grows with that wait, since every commit behind a slow link reports.
+func (j *job) scheduleProbe(now int64) {
+	const minInterval, maxInterval, waitDivisor = 500, 5_000, 8
+	pending, interval := j.commit, int64(maxInterval)
+	if pending.purpose != PurposePeriodic {
+		interval = min(interval, max(minInterval*int64(1+j.retry.failureCount), (now-pending.replicationStartedAt)/waitDivisor))
 	}
-	return 500
+	pending.probeAt = now + interval
+	j.wakeBy(pending.probeAt)
 }
 
 // superviseReplication stops waiting for a cell that has left the chain. The
@@ -308,8 +311,7 @@ func (c *Cell) superviseReplication(j *job) {
 		j.commit.replicas = nil
 	} else if pending := j.commit; !pending.isPartOfMove() && c.isDue(j, pending.probeAt) {
 		c.reportReplicaFailure(j.id, "")
-		pending.probeAt = c.now + pending.getProbeInterval()
-		j.wakeBy(pending.probeAt)
+		j.scheduleProbe(c.now)
 	}
 }
 
@@ -324,7 +326,7 @@ func (c *Cell) completeReplication(j *job, operation *Operation, result Result) 
 	pending.receipts = append([]*ledgerpb.Receipt{c.makeOwnReceipt(pending.replicas)}, result.Receipts...)
 	for _, name := range operation.Cells {
 		if !slices.ContainsFunc(result.Receipts, func(receipt *ledgerpb.Receipt) bool { return receipt.Cell == name }) {
-			c.reportFailedCell(j, name)
+			c.reportFailedCell(j, name, slices.Contains(result.CongestedCells, name))
 			// The ledger would take a point without its partner's receipt, and out of contact nothing would refuse a result, so the retry is made here.
 			if pending.isPartOfMove() || pending.purpose == PurposeResult && !c.isSynchronized || pending.level == levelPartner && j.retry.failureCount == 0 {
 				pending.replicas = nil

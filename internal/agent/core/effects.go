@@ -193,6 +193,8 @@ type Result struct {
 	SuspectedCellFault string
 	// Receipts holds one entry for each member of a chain that verified the version.
 	Receipts []*ledgerpb.Receipt
+	// CongestedCells lists the other members that a congested link may have kept from it.
+	CongestedCells []string
 	// BytesSent counts the bytes that a replication, or a capture in parts, sent to its first hop.
 	BytesSent int64
 	// Versions is the result of a listing.

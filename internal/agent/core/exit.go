@@ -200,6 +200,6 @@ func (c *Cell) recordLocalFailure(j *job, message string) {
 	if j.phase == phaseStarting && count >= maxStartFailures || isBlocked && count >= maxCommitFailures {
 		c.abandonInstance(j, &ledgerpb.ExitReport{ExitCode: agentExitCode, Failure: message, Interrupted: true})
 	} else {
-		c.reportFailedCell(j, c.config.Name)
+		c.reportFailedCell(j, c.config.Name, false)
 	}
 }

@@ -124,7 +124,7 @@ func (c *Cell) sendPendingReport(j *job, report *ledgerpb.Report, pending *commi
 // reportFailedCell tells the planner that a cell did not store the job's commit.
 // The report needs no result, because a retry that fails repeats it. Outside a
 // move, the first failure is only retried.
-func (c *Cell) reportFailedCell(j *job, name string) {
+func (c *Cell) reportFailedCell(j *job, name string, isCongested bool) {
 	if j.handoff != nil {
 		c.abortHandoff(j)
 	} else if j.commit != nil && j.commit.isPartOfMove() {
@@ -132,7 +132,9 @@ func (c *Cell) reportFailedCell(j *job, name string) {
 			Instance: j.getInstance(), MoveAttempt: j.move.attempt, FailedCell: name,
 		}}})
 	} else if j.retry.failureCount > 0 {
-		c.reportReplicaFailure(j.id, name)
+		c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_ReplicaFailure{
+			ReplicaFailure: &ledgerpb.ReplicaFailureReport{ObjectId: j.id, FailedCell: name, IsCongested: isCongested},
+		}})
 	}
 }
 

@@ -24,6 +24,41 @@ func TestRequestReplacesPeriodicTransferThatReceiverHoldsBack(t *testing.T) {
 	h.capture(core.PurposeRequested)
 }
 
+func TestSlowCopyIsReportedLessOftenAsItWaits(t *testing.T) {
+	h := newHarness(t)
+	h.startJob(1, hour)
+	h.elapse(second)
+	h.cell.RequestCheckpoint(1, 1)
+	h.cell.Advance(h.now)
+	h.capture(core.PurposeRequested)
+
+	for _, period := range []struct{ seconds, minCount, maxCount int }{{4, 8, 8}, {56, 20, 30}, {60, 12, 12}} {
+		for range 10 * period.seconds {
+			h.elapse(100)
+		}
+		if count := len(takeReports(h, (*pb.Report).GetReplicaFailure)); count < period.minCount || count > period.maxCount {
+			t.Errorf("%d reports in the period %+v", count, period)
+		}
+	}
+}
+
+func TestFailedCopyIsReportedWithTheCongestionOfItsLink(t *testing.T) {
+	h := newHarness(t)
+	h.startJob(1, hour)
+	h.elapse(100 * second)
+	h.capture(core.PurposePeriodic)
+	for range 2 {
+		h.complete(core.OperationReplicate, core.Result{CongestedCells: []string{"b"}})
+		h.refuseLastReport()
+		h.elapse(200)
+	}
+
+	reports := takeReports(h, (*pb.Report).GetReplicaFailure)
+	if len(reports) != 2 || reports[0].IsCongested || !reports[1].IsCongested || reports[1].FailedCell != "b" {
+		t.Errorf("reports = %v, expected a failure of a, and a congested one of b", reports)
+	}
+}
+
 func TestCellThatReachesNoHolderAsksToBeReplaced(t *testing.T) {
 	object := newObject(1, newContent(1, 3))
 	object.Replicas[0].Verified, object.Replicas[0].Fetching = false, true

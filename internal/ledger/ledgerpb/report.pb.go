@@ -2010,7 +2010,9 @@ type ReplicaFailureReport struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	ObjectId uint64                 `protobuf:"varint,1,opt,name=object_id,json=objectId,proto3" json:"object_id,omitempty"`
 	// Empty if a transfer is only slow, which asks to replace the unreachable replicas.
-	FailedCell    string `protobuf:"bytes,2,opt,name=failed_cell,json=failedCell,proto3" json:"failed_cell,omitempty"`
+	FailedCell string `protobuf:"bytes,2,opt,name=failed_cell,json=failedCell,proto3" json:"failed_cell,omitempty"`
+	// The link was delaying other bytes too, so the failure counts against no cell and no crosslink.
+	IsCongested   bool `protobuf:"varint,3,opt,name=is_congested,json=isCongested,proto3" json:"is_congested,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2057,6 +2059,13 @@ func (x *ReplicaFailureReport) GetFailedCell() string {
 		return x.FailedCell
 	}
 	return ""
+}
+
+func (x *ReplicaFailureReport) GetIsCongested() bool {
+	if x != nil {
+		return x.IsCongested
+	}
+	return false
 }
 
 // InventoryReport lists up to 1,000 of the verified versions on the cell's disk.
@@ -2946,11 +2955,12 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x05grant\x18\x02 \x01(\x04R\x05grant\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x1a\n" +
-	"\bverified\x18\x05 \x01(\bR\bverified\"T\n" +
+	"\bverified\x18\x05 \x01(\bR\bverified\"w\n" +
 	"\x14ReplicaFailureReport\x12\x1b\n" +
 	"\tobject_id\x18\x01 \x01(\x04R\bobjectId\x12\x1f\n" +
 	"\vfailed_cell\x18\x02 \x01(\tR\n" +
-	"failedCell\"\xba\x03\n" +
+	"failedCell\x12!\n" +
+	"\fis_congested\x18\x03 \x01(\bR\visCongested\"\xba\x03\n" +
 	"\x0fInventoryReport\x127\n" +
 	"\bversions\x18\x01 \x03(\v2\x1b.umbra.ledger.StoredVersionR\bversions\x12\x17\n" +
 	"\ais_last\x18\x02 \x01(\bR\x06isLast\x12:\n" +

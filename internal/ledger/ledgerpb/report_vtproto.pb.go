@@ -2073,6 +2073,16 @@ func (m *ReplicaFailureReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsCongested {
+		i--
+		if m.IsCongested {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.FailedCell) > 0 {
 		i -= len(m.FailedCell)
 		copy(dAtA[i:], m.FailedCell)
@@ -3438,6 +3448,9 @@ func (m *ReplicaFailureReport) SizeVT() (n int) {
 	l = len(m.FailedCell)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsCongested {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8001,6 +8014,26 @@ func (m *ReplicaFailureReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FailedCell = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCongested", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCongested = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
