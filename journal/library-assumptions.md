@@ -65,7 +65,7 @@ The sections up to *Linux* are from before release 0.1.0. [The second reading](#
 | `AsyncFlush`'s channel covers every earlier batch | It belongs to the newest memtable | Holds |
 | An iterator keeps its view across an excise, and a snapshot does not | `NewSnapshot` | Holds. Raft's snapshots use an iterator. Listings use a snapshot, but on a leader, which installs none. |
 | An ingestion is durable | One that is queued behind a memtable needs the WAL | Holds: the store flushes before and after. |
-| A full disk is survivable | A failed flush is retried, but a failed write of the manifest calls `Fatalf` | The process then exits, with all its shards, and recovers at its restart. |
+| A full disk is survivable | A failed flush is retried, but a failed write of the manifest calls `Fatalf` | The store [repeats](bug-server-exits-on-full-disk.md) those writes and syncs. |
 | The request filter has no false negative | A lookup reads the written sequence before it loads the filter, and a key enters the filter before its batch commits | Holds |
 
 ## Linux

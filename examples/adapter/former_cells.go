@@ -19,7 +19,7 @@ import (
 // namePattern matches the names that the servers accept.
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
-// cellHistory stores the published cells, so that the next process too knows a platform or a safety share that its file omits.
+// cellHistory stores the published cells, so that the next process too knows the values that its file omits.
 type cellHistory struct {
 	path   string
 	stored *umbrav1.PublishTelemetryRequest
@@ -46,8 +46,8 @@ func (h *cellHistory) listSensedCells(latest *latestTelemetry) []*umbrav1.CellTe
 	})
 }
 
-// fillOmittedValues gives each of cells its last platform and safety share, where it lacks a valid one.
-// The servers keep an omitted share too, so the agents sense what was planned.
+// fillOmittedValues gives each of cells its last platform, safety share, backplane rate and transfer heat, where it lacks a valid one.
+// The servers keep omitted values too, so the agents sense what was planned.
 func (h *cellHistory) fillOmittedValues(cells []*umbrav1.CellTelemetry) {
 	storedCells := map[string]*umbrav1.CellTelemetry{}
 	for _, cell := range h.stored.Cells {
@@ -62,8 +62,14 @@ func (h *cellHistory) fillOmittedValues(cells []*umbrav1.CellTelemetry) {
 			slog.Warn("using the last platform of a cell without a valid one", "cell", cell.Cell, "platform", cell.Platform, "last_platform", stored.Platform)
 			cell.Platform = stored.Platform
 		}
-		cell.SafetyPowerWatts, cell.SafetyHeatWatts = cmp.Or(cell.SafetyPowerWatts, stored.SafetyPowerWatts), cmp.Or(cell.SafetyHeatWatts, stored.SafetyHeatWatts)
+		copyRetainedValues(cell, stored)
 	}
+}
+
+// copyRetainedValues gives cell those values of source that it omits, and that an omission leaves unchanged.
+func copyRetainedValues(cell, source *umbrav1.CellTelemetry) {
+	cell.SafetyPowerWatts, cell.SafetyHeatWatts = cmp.Or(cell.SafetyPowerWatts, source.SafetyPowerWatts), cmp.Or(cell.SafetyHeatWatts, source.SafetyHeatWatts)
+	cell.BackplaneBitsPerSecond, cell.TransferHeatWatts = cmp.Or(cell.BackplaneBitsPerSecond, source.BackplaneBitsPerSecond), cmp.Or(cell.TransferHeatWatts, source.TransferHeatWatts)
 }
 
 // recordCells stores the cells of a version and the remaining former ones, if that list has changed.
@@ -71,7 +77,7 @@ func (h *cellHistory) recordCells(cells []*umbrav1.CellTelemetry) {
 	next, isListed := &umbrav1.PublishTelemetryRequest{}, map[string]bool{}
 	for _, cell := range cells {
 		stored := newStoppedCell(cell)
-		stored.SafetyPowerWatts, stored.SafetyHeatWatts = cell.SafetyPowerWatts, cell.SafetyHeatWatts
+		copyRetainedValues(stored, cell)
 		next.Cells, isListed[cell.Cell] = append(next.Cells, stored), true
 	}
 	h.fillOmittedValues(next.Cells)

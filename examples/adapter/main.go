@@ -34,6 +34,7 @@ const (
 	pollInterval = 100 * time.Millisecond
 	// parseTimeout lets a writer finish a file that it does not replace atomically.
 	parseTimeout = time.Second
+	callTimeout  = 3 * time.Second
 )
 
 type options struct {
@@ -153,9 +154,7 @@ func publishVersions(ctx context.Context, telemetry umbrav1.TelemetryServiceClie
 	for ctx.Err() == nil {
 		request, replaced := latest.load()
 		if request != nil {
-			attemptCtx, cancel := context.WithTimeout(ctx, 3*time.Second)
-			err := publishValidCells(attemptCtx, telemetry, request, request.Cells)
-			cancel()
+			err := publishValidCells(ctx, telemetry, request, request.Cells)
 			if err != nil && ctx.Err() == nil {
 				slog.Error("publication failed", "sequence", request.Sequence, "error", err)
 			}
@@ -175,16 +174,20 @@ func needsRetry(err error) bool {
 	return client.IsRetryable(err) || status.Code(err) == codes.DeadlineExceeded
 }
 
-// publishValidCells publishes cells as part of version. One invalid entry refuses a whole request, so it then tries each half.
+// publishValidCells publishes cells as part of version. One invalid entry refuses a whole request, so it then tries both halves at once.
 func publishValidCells(ctx context.Context, telemetry umbrav1.TelemetryServiceClient, version *umbrav1.PublishTelemetryRequest, cells []*umbrav1.CellTelemetry) error {
-	_, err := telemetry.PublishTelemetry(ctx, &umbrav1.PublishTelemetryRequest{
+	callCtx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	_, err := telemetry.PublishTelemetry(callCtx, &umbrav1.PublishTelemetryRequest{
 		Incarnation: version.Incarnation, Sequence: version.Sequence, ValidUntil: version.ValidUntil, Cells: hardware.OmitRepeatedForecasts(cells),
 	})
 	if status.Code(err) != codes.InvalidArgument || len(cells) <= 1 {
 		return err
 	}
-	firstErr := publishValidCells(ctx, telemetry, version, cells[:len(cells)/2])
+	firstResult := make(chan error, 1)
+	go func() { firstResult <- publishValidCells(ctx, telemetry, version, cells[:len(cells)/2]) }()
 	secondErr := publishValidCells(ctx, telemetry, version, cells[len(cells)/2:])
+	firstErr := <-firstResult
 	if needsRetry(secondErr) {
 		return secondErr
 	}

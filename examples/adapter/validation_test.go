@@ -79,15 +79,21 @@ func TestMissingSafetyShareIsNotGivenToJobs(t *testing.T) {
 }
 
 // strictServer refuses a whole request if one of its cells has no name.
-type strictServer struct{ publishedCells []string }
+type strictServer struct {
+	mutex          sync.Mutex
+	publishedCells []string
+}
 
 func (s *strictServer) PublishTelemetry(_ context.Context, request *umbrav1.PublishTelemetryRequest, _ ...grpc.CallOption) (*umbrav1.PublishTelemetryResponse, error) {
 	if slices.ContainsFunc(request.Cells, func(cell *umbrav1.CellTelemetry) bool { return cell.Cell == "" }) {
 		return nil, status.Error(codes.InvalidArgument, "cell is empty")
 	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	for _, cell := range request.Cells {
 		s.publishedCells = append(s.publishedCells, cell.Cell)
 	}
+	slices.Sort(s.publishedCells)
 	return &umbrav1.PublishTelemetryResponse{}, nil
 }
 

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 )
 
 const (
@@ -213,7 +215,7 @@ func (s *sensor) applyReading(sensed *umbrav1.CellReading) {
 		c.setReading(core.Reading{
 			Power:    max(0, subtractSafetyShare(sensed.PowerLimitMilliwatts, sensed.SafetyPowerMilliwatts)-overheadPower),
 			Heat:     max(0, subtractSafetyShare(sensed.HeatLimitMilliwatts, sensed.SafetyHeatMilliwatts)-overheadHeat),
-			LinkRate: sensed.BackplaneBitsPerSecond / 8, TransferHeat: sensed.TransferHeatMilliwatts, IsDegraded: sensed.Degraded,
+			LinkRate: cmp.Or(max(0, sensed.BackplaneBitsPerSecond/8), ledger.DefaultBackplaneRate), TransferHeat: sensed.TransferHeatMilliwatts, IsDegraded: sensed.Degraded,
 		})
 	}
 }

@@ -111,6 +111,23 @@ func (f *fakeSensor) expectPower(expected int64) {
 	}
 }
 
+func TestCellReceivesAlthoughItsReadingOmitsTheBackplaneRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFakeSensor(t)
+
+		f.responses <- &umbrav1.SenseResponse{
+			ConfirmedNumber: (<-f.requests).Number, Readings: []*umbrav1.CellReading{{Cell: testCellName, PowerLimitMilliwatts: 10 * testJobPower, HeatLimitMilliwatts: 10 * testHeatLimit}},
+		}
+
+		f.expectPower(testJobPower)
+		f.cell.mutex.Lock()
+		defer f.cell.mutex.Unlock()
+		if rate := f.cell.reading.LinkRate; rate != 10e9/8 {
+			t.Errorf("link rate = %d bytes/s, expected 10 Gb/s", rate)
+		}
+	})
+}
+
 func TestJobRunsOnlyWhileSensorConfirmsRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startFakeSensor(t)

@@ -21,6 +21,9 @@ func GetLinkPlanKey(platform string) string { return LinkPlanKeyPrefix + platfor
 // UnplannedRate is the rate of a link that is up, and that no step of a plan limits.
 const UnplannedRate = math.MaxInt64
 
+// DefaultBackplaneRate, in bytes per second, applies to a platform whose telemetry states none.
+const DefaultBackplaneRate = 10e9 / 8
+
 // NewLinkPlanSetting returns the setting that replaces the plan of plan.Platform. A plan without steps deletes it.
 func NewLinkPlanSetting(plan *ledgerpb.LinkPlan) *ledgerpb.Setting {
 	setting := &ledgerpb.Setting{Key: GetLinkPlanKey(plan.Platform)}

@@ -185,3 +185,15 @@ func TestSuspendedJobDisplacesOnlyABorrowerWithMuchMoreSlack(t *testing.T) {
 		s.expectStatus("borrower", pb.Status_STATUS_SUCCEEDED)
 	}
 }
+
+func TestBorrowerAboveALoweredQuotaLosesItsPower(t *testing.T) {
+	s := newLendingShard(t)
+	s.submit("other/borrower", 1000, 20*minute, 60*minute)
+	s.expectBorrowing("other/borrower", true)
+
+	s.setQuota(&pb.Quota{Tenant: "other", RunningPower: 500 * watt})
+	s.advance(10 * second)
+
+	s.expectDecision("other/borrower", deferred, "QUOTA_EXCEEDED")
+	s.expectBorrowing("other/borrower", false)
+}

@@ -184,6 +184,9 @@ func (p *Planner) releaseQuota(now int64, old *ledgerpb.Task, blockingCause life
 		requested = 1000 * ledger.GetQuotaDemand(task)[ledger.QuotaWork]
 	}
 	blockingCause.Requested, blockingCause.Available = requested, max(0, requested-(blockingCause.Requested-blockingCause.Available))
+	if ledger.IsBorrowing(task) {
+		lifecycle.EndLease(now, task) // Its cell would otherwise lend it the same power again.
+	}
 	preemption.WithdrawPower(now, task, preemption.Claim{Cause: preemption.CauseQuota, Report: blockingCause.WithReason(blockingCause.Reason)})
 	return task
 }

@@ -168,3 +168,18 @@ func TestConsumerWaitsForARequeuedDependencyThatHadFailedBeforeItsSubmission(t *
 		s.expectInputs("mosaic", expectedPaths)
 	}
 }
+
+func TestToleratedFailureExpiresAfterItsConsumer(t *testing.T) {
+	m := newRestoreModel(submitTilePrograms(t), 0)
+	m.setPolicy(&pb.Policy{ObjectRetention: 5 * second})
+	failed := m.tasks["tile0"]
+	m.storeVersion(failed, nil)
+	m.failTask("tile0")
+	m.finishTiles()
+	m.storeVersion(m.tasks["consumer"], &pb.StoredExit{})
+	m.expectStatus("consumer", pb.Status_STATUS_SUCCEEDED)
+
+	m.advance(minute)
+
+	expectEqual(t, "the failed task's object exists", m.state.Object(failed.Id) != nil, false)
+}

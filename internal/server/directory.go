@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kobalt-orbital/umbra/internal/base/durable"
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory/directorypb"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
@@ -31,6 +32,8 @@ const (
 	// directoryRevisionKey is small enough to poll.
 	directoryRevisionKey     = "directory/revision"
 	directoryRefreshInterval = 500 * time.Millisecond
+	// directorySaveTimeout is for how long a new copy waits for its save before it takes effect.
+	directorySaveTimeout = 500 * time.Millisecond
 )
 
 // directoryCache is this server's copy of the directory, with the connections to the servers and shards that it lists.
@@ -46,8 +49,9 @@ type directoryCache struct {
 	currentView atomic.Pointer[directory.View]
 	// adoptionMutex orders the replacements of currentView and of the credentials.
 	adoptionMutex sync.Mutex
-	// saveErr, which adoptionMutex guards, is set while the copy on disk is older than currentView.
-	saveErr error
+	// unsavedCopy is set while the copy on disk is older than currentView. adoptionMutex guards copyWriter.
+	unsavedCopy atomic.Pointer[directorypb.Directory]
+	copyWriter  durable.BoundedWriter
 }
 
 func (s *directoryCache) loadView() *directory.View { return s.currentView.Load() }
@@ -72,9 +76,9 @@ func (s *directoryCache) adoptDirectory(offered *directorypb.Directory) {
 		return
 	}
 	adopted = adopted.MergeForkedCopy(s.loadView().Directory)
-	// A revocation takes effect even if the disk fails.
-	if s.saveErr = adopted.Save(s.credentialsDirectory); s.saveErr != nil {
-		s.logger.Error("directory not saved", "revision", offered.Revision, "error", s.saveErr)
+	// A revocation takes effect even if the disk fails or stalls.
+	if err := s.saveDirectory(adopted); err != nil {
+		s.logger.Error("directory not saved", "revision", offered.Revision, "error", err)
 	}
 	s.currentView.Store(directory.NewView(adopted))
 	s.peers.closeRemoved(s.loadView())
@@ -84,9 +88,21 @@ func (s *directoryCache) adoptDirectory(offered *directorypb.Directory) {
 func (s *directoryCache) retryDirectorySave(context.Context) {
 	s.adoptionMutex.Lock()
 	defer s.adoptionMutex.Unlock()
-	if s.saveErr != nil {
-		s.saveErr = s.loadView().Save(s.credentialsDirectory)
+	if s.unsavedCopy.Load() != nil {
+		_ = s.saveDirectory(s.loadView().Directory) // adoptDirectory has logged the first failure.
 	}
+}
+
+// saveDirectory requires adoptionMutex.
+func (s *directoryCache) saveDirectory(source directory.Directory) error {
+	s.unsavedCopy.Store(source.Directory)
+	return s.copyWriter.RunWrite(directorySaveTimeout, func() error {
+		err := source.Save(s.credentialsDirectory)
+		if err == nil {
+			s.unsavedCopy.CompareAndSwap(source.Directory, nil)
+		}
+		return err
+	})
 }
 
 // readDirectory brings this server's copy up to date with shard 0, and returns

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -18,6 +19,9 @@ type retryingFS struct {
 type retryingFile struct {
 	vfs.File
 	store *Store
+	// unsynced has the bytes that follow the first syncedCount.
+	unsynced    []byte
+	syncedCount int64
 }
 
 func (r retryingFS) Unwrap() vfs.FS { return r.FS }
@@ -33,10 +37,11 @@ func (r retryingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 	if err != nil {
 		return nil, err
 	}
-	return retryingFile{file, r.store}, nil
+	return &retryingFile{File: file, store: r.store}, nil
 }
 
-func (f retryingFile) Write(data []byte) (byteCount int, err error) {
+func (f *retryingFile) Write(data []byte) (byteCount int, err error) {
+	f.unsynced = append(f.unsynced, data...)
 	for {
 		count, err := f.File.Write(data[byteCount:])
 		byteCount += count
@@ -44,6 +49,24 @@ func (f retryingFile) Write(data []byte) (byteCount int, err error) {
 			return byteCount, err
 		}
 	}
+}
+
+func (f *retryingFile) Sync() error     { return f.syncWithRetries(f.File.Sync) }
+func (f *retryingFile) SyncData() error { return f.syncWithRetries(f.File.SyncData) }
+
+// syncWithRetries is for file systems that allocate space only at a sync. Linux marks the pages
+// of a failed one as clean, so a bare repetition would succeed without them: they are written again first.
+func (f *retryingFile) syncWithRetries(sync func() error) error {
+	err := sync()
+	for f.store.waitForRetry(err) {
+		if _, err = f.WriteAt(slices.Clone(f.unsynced), f.syncedCount); err == nil {
+			err = sync()
+		}
+	}
+	if err == nil {
+		f.unsynced, f.syncedCount = nil, f.syncedCount+int64(len(f.unsynced))
+	}
+	return err
 }
 
 // waitForRetry reports, after a delay, whether a write that returned err must be repeated.

@@ -31,6 +31,32 @@ func TestOpenWaitsForDiskSpace(t *testing.T) {
 	}
 }
 
+func TestFailedSyncOfTheManifestIsWrittenAgain(t *testing.T) {
+	fs := vfs.NewMem()
+	var isFull atomic.Bool
+	var rewriteCount atomic.Int64
+	fullFS := errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		switch {
+		case !isFull.Load() || !strings.Contains(operation.Path, "MANIFEST"):
+		case operation.Kind == errorfs.OpFileWriteAt:
+			rewriteCount.Add(1)
+		case operation.Kind == errorfs.OpFileSync && rewriteCount.Load() < 2:
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	f := openFixture(t, Config{FS: fullFS})
+	f.putTask("a", "task", pending)
+	isFull.Store(true)
+
+	err := f.Flush()
+
+	f.close()
+	if task := openFixture(t, Config{FS: fs}).findTask("a", "task"); err != nil || task == nil || rewriteCount.Load() != 2 {
+		t.Errorf("task = %v and error = %v after %d repeated writes, expected the task after 2", task, err, rewriteCount.Load())
+	}
+}
+
 func TestCloseDoesNotWaitForDiskSpace(t *testing.T) {
 	fullFS := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileWrite && strings.HasSuffix(operation.Path, ".sst") {

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/kobalt-orbital/umbra/internal/base/durable"
 )
@@ -47,8 +48,9 @@ type Bundle struct {
 // Credentials is a node's current Bundle. It is safe for concurrent use, and
 // the TLS configurations that it returns follow every Update.
 type Credentials struct {
-	directory string
-	current   atomic.Pointer[parsedBundle]
+	bundleWriter durable.BoundedWriter
+	directory    string
+	current      atomic.Pointer[parsedBundle]
 	// watches has a *PeerWatch as each key.
 	watches sync.Map
 }
@@ -107,7 +109,7 @@ func LoadCredentials(directory string) (*Credentials, error) {
 }
 
 // Update replaces the bundle on disk, and closes the watched connections that the new one does not trust. Calls must not overlap.
-// If the write fails, only the revocations take effect.
+// The revocations take effect before the write, and the rest only if that succeeds.
 func (c *Credentials) Update(bundle Bundle) error {
 	bundle.Version = bundleVersion
 	parsed, err := parseBundle(bundle)
@@ -118,15 +120,23 @@ func (c *Credentials) Update(bundle Bundle) error {
 	if err != nil {
 		return err
 	}
-	err = WriteSecretFile(filepath.Join(c.directory, BundleFileName), data)
-	if saved := c.current.Load(); err != nil && saved != nil {
-		parsed = new(*saved)
-		parsed.revocations = bundle.RevokedNodes
+	saved := c.current.Load()
+	if saved != nil {
+		revoking := new(*saved)
+		revoking.revocations = bundle.RevokedNodes
+		c.current.Store(revoking)
+		c.closeUntrustedConnections()
 	}
-	c.current.Store(parsed)
-	c.closeUntrustedConnections()
+	err = c.bundleWriter.RunWrite(bundleSaveTimeout, func() error { return WriteSecretFile(filepath.Join(c.directory, BundleFileName), data) })
+	if err == nil || saved == nil {
+		c.current.Store(parsed)
+		c.closeUntrustedConnections()
+	}
 	return err
 }
+
+// bundleSaveTimeout bounds how long a stalled disk delays the revocations of later updates.
+const bundleSaveTimeout = 30 * time.Second
 
 // WriteSecretFile atomically and durably replaces the file at path, with mode 0600.
 func WriteSecretFile(path string, data []byte) error { return durable.WriteFile(path, data, 0o600) }

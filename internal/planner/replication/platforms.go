@@ -29,9 +29,6 @@ type Platform struct {
 	fetchWaiters [ledger.RequiredCopies + 1]btree.Set[uint64]
 }
 
-// defaultBackplaneRate, in bytes per second, applies to a platform whose publisher states none.
-const defaultBackplaneRate = 10e9 / 8
-
 // GetBackplaneRate returns the platform's bytes per second, at least 1.
 func (d *Platform) GetBackplaneRate() int64 {
 	for _, cell := range d.Cells {
@@ -39,7 +36,7 @@ func (d *Platform) GetBackplaneRate() int64 {
 			return rate
 		}
 	}
-	return defaultBackplaneRate
+	return ledger.DefaultBackplaneRate
 }
 
 // platformIndex lists the shard's platforms in order of name.

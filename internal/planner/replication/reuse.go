@@ -14,7 +14,8 @@ func (m *Manager) countConsumer(task *ledgerpb.Task, sign int) {
 	if task.GetSpec().GetPipeline() == nil {
 		return
 	}
-	for _, input := range task.Spec.Inputs {
+	// A task counts with its first and its last record, so an input that it omits meanwhile must still count.
+	for _, input := range ledger.ListSubmittedInputs(task.Spec) {
 		id := input.TaskId
 		m.consumerCounts[id] += sign
 		if m.consumerCounts[id] != 0 {

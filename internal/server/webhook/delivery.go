@@ -58,7 +58,13 @@ func (w *Webhooks) newHTTPClient() *http.Client {
 		Timeout:       requestTimeout,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		Transport: &http.Transport{
-			DialContext: w.Dial, MaxIdleConnsPerHost: maxConcurrentRequests, IdleConnTimeout: time.Minute, MaxResponseHeaderBytes: maxResponseBytes, DisableCompression: true,
+			// A dial and a handshake outlast their request, so each needs a timeout of its own.
+			DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+				ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+				defer cancel()
+				return w.Dial(ctx, network, address)
+			},
+			TLSHandshakeTimeout: requestTimeout, MaxIdleConnsPerHost: maxConcurrentRequests, IdleConnTimeout: time.Minute, MaxResponseHeaderBytes: maxResponseBytes, DisableCompression: true,
 		},
 	}
 }
