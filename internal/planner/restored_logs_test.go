@@ -1,31 +1,40 @@
 package planner
 
 import (
-	"errors"
+	"slices"
+	"strings"
 	"testing"
 
-	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
 func TestRestoreReportsLogsThatWereLostWithTheirCells(t *testing.T) {
-	s := newTestShard(t, len(restoredCells), 1)
-	task := s.submit("job", 100, minute, 10*hour, asProgram, func(spec *pb.Spec) { spec.EarliestStart = s.now + hour })
-	s.expectStatus("job", pb.Status_STATUS_PENDING)
-	// The program runs and prints after the backup. Then the servers and every disk are lost.
-	s.restore(2 * hour)
-	for index, cell := range restoredCells {
-		s.register(cell, &pb.Agent{DiskId: uint64(100 + index), BootId: 1})
-		s.sendInventory(cell, &pb.InventoryReport{})
-	}
+	for _, disks := range []string{"intact", "replaced", "missing"} {
+		t.Run(disks, func(t *testing.T) {
+			s := newTestShard(t, len(restoredCells), 1)
+			task := s.submit("job", 100, minute, 10*hour, asProgram, func(spec *pb.Spec) { spec.EarliestStart = s.now + hour })
+			s.submit("not due", 100, minute, 10*hour, asProgram, func(spec *pb.Spec) { spec.EarliestStart = s.now + 3*hour })
+			s.expectStatus("job", pb.Status_STATUS_PENDING)
+			// The program runs and prints after the backup. Then the servers are lost.
+			s.restore(2 * hour)
+			for index, cell := range restoredCells {
+				if disks == "replaced" {
+					s.register(cell, &pb.Agent{DiskId: uint64(100 + index), BootId: 1})
+				}
+				if disks != "missing" {
+					s.sendInventory(cell, &pb.InventoryReport{})
+				}
+			}
 
-	s.execute(&pb.Command{Kind: &pb.Command_Cancel{Cancel: &pb.TaskKey{Tenant: task.Tenant, RequestId: task.RequestId}}})
-	s.execute(newFinishCommand(false))
+			s.execute(newFinishCommand(disks == "missing"))
+			s.execute(&pb.Command{Kind: &pb.Command_Cancel{Cancel: &pb.TaskKey{Tenant: task.Tenant, RequestId: task.RequestId}}})
+			s.submit("later", 100, minute, 10*hour, asProgram)
 
-	s.expectStatus("job", pb.Status_STATUS_CANCELLED)
-	var violation error
-	if object := s.state.Object(task.Id); object != nil && object.Content == nil && len(object.UnsavedLogs) == 0 {
-		violation = errors.New("the task's object describes complete, empty logs")
+			lostDisks := slices.DeleteFunc(slices.Collect(s.state.Settings("")), func(setting *pb.Setting) bool { return !strings.HasPrefix(setting.Key, ledger.LostDiskPrefix) })
+			for requestID, expected := range map[string]bool{"job": disks != "intact", "not due": false, "later": false} {
+				expectEqual(t, requestID+" may have lost logs", ledger.FindRestoreWithLostLogs(s.tasks[requestID], lostDisks) != 0, expected)
+			}
+		})
 	}
-	require.ExpectedFailure(t, "restore-hides-lost-logs", violation)
 }

@@ -142,6 +142,23 @@ func TestFinishWaitsForTheUnreachableHolderOfALastCopy(t *testing.T) {
 	expectEqual(t, "output count", s.tasks["job"].Checkpoint.GetOutputCount(), 2)
 }
 
+func TestCancellationWaitsForTheUnreachableHolderOfALastCopy(t *testing.T) {
+	s, task := newShardWithUnreachableLastCopy(t)
+	for _, cell := range []string{"p1-c0", "p2-c0"} {
+		s.sendInventory(cell, &pb.InventoryReport{Versions: []*pb.StoredVersion{newStoredCheckpoint(task, 1, 1, 1)}})
+	}
+	cancellation := &pb.Command{Kind: &pb.Command_Cancel{Cancel: &pb.TaskKey{Tenant: task.Tenant, RequestId: task.RequestId}}}
+
+	s.expectRefusal(cancellation, pb.Refusal_REFUSAL_EXHAUSTED, "cell p0-c0")
+	s.advanceHearing(5*second, "p0-c0", "p1-c0", "p2-c0", "p3-c0", "p4-c0")
+	s.expectRefusal(cancellation, pb.Refusal_REFUSAL_EXHAUSTED, "when the restore finishes")
+	s.execute(newFinishCommand(false))
+	s.execute(cancellation)
+
+	s.expectStatus("job", pb.Status_STATUS_CANCELLED)
+	expectEqual(t, "output count", s.tasks["job"].Checkpoint.GetOutputCount(), 2)
+}
+
 func TestRestoreKeepsAnAcknowledgedVersionWhoseLastCopyIsUnreachable(t *testing.T) {
 	s, _ := newShardWithUnreachableLastCopy(t)
 	s.execute(newFinishCommand(true))

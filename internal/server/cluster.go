@@ -19,6 +19,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory/directorypb"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 	"github.com/kobalt-orbital/umbra/internal/consensus"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/server/serverpb"
 	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
 )
@@ -206,31 +207,35 @@ func checkReplicas(current directory.Directory, servers []string) error {
 }
 
 func (s *clusterService) RemoveServer(ctx context.Context, request *umbrav1.RemoveServerRequest) (*umbrav1.RemoveServerResponse, error) {
+	return &umbrav1.RemoveServerResponse{}, s.removeServer(ctx, newOperatorAudit(ctx, request.Server), request.Server)
+}
+
+func (s *clusterService) removeServer(ctx context.Context, audit *ledgerpb.AuditRecord, name string) error {
 	// A server that the directory lacks cannot be dialed, so it must have left every group first.
 	for _, shardStatus := range s.collectStatus(ctx).Shards {
 		if shardStatus.Leader == "" {
-			return nil, status.Errorf(codes.Unavailable, "shard %d has no leader", shardStatus.Shard)
+			return status.Errorf(codes.Unavailable, "shard %d has no leader", shardStatus.Shard)
 		}
-		if slices.ContainsFunc(shardStatus.Replicas, func(replica *umbrav1.ReplicaStatus) bool { return replica.Server == request.Server }) {
-			return nil, status.Errorf(codes.FailedPrecondition, "server %s is a member of shard %d; move its replicas first", request.Server, shardStatus.Shard)
+		if slices.ContainsFunc(shardStatus.Replicas, func(replica *umbrav1.ReplicaStatus) bool { return replica.Server == name }) {
+			return status.Errorf(codes.FailedPrecondition, "server %s is a member of shard %d; move its replicas first", name, shardStatus.Shard)
 		}
 	}
-	node := pki.Identity{Role: pki.RoleServer, Name: request.Server}
-	_, err := s.updateDirectory(ctx, newOperatorAudit(ctx, request.Server), func(edited directory.Directory) error {
-		if err := requireServer(edited, request.Server); err != nil {
+	node := pki.Identity{Role: pki.RoleServer, Name: name}
+	_, err := s.updateDirectory(ctx, audit, func(edited directory.Directory) error {
+		if err := requireServer(edited, name); err != nil {
 			if edited.RevokedNodes[node.String()] != 0 {
 				return nil
 			}
 			return err
 		}
-		if shardID := slices.IndexFunc(edited.Shards, func(layout *directorypb.Shard) bool { return slices.Contains(layout.Replicas, request.Server) }); shardID >= 0 {
-			return status.Errorf(codes.FailedPrecondition, "server %s is a desired replica of shard %d; move its replicas first", request.Server, shardID)
+		if shardID := slices.IndexFunc(edited.Shards, func(layout *directorypb.Shard) bool { return slices.Contains(layout.Replicas, name) }); shardID >= 0 {
+			return status.Errorf(codes.FailedPrecondition, "server %s is a desired replica of shard %d; move its replicas first", name, shardID)
 		}
-		edited.Servers = slices.DeleteFunc(edited.Servers, func(server *directorypb.Server) bool { return server.Name == request.Server })
+		edited.Servers = slices.DeleteFunc(edited.Servers, func(server *directorypb.Server) bool { return server.Name == name })
 		edited.RevokeNode(node, time.Now())
 		return s.checkNodesKnowServers(ctx, edited)
 	})
-	return &umbrav1.RemoveServerResponse{}, err
+	return err
 }
 
 // AddShard has three steps, and a repeated call resumes after the last completed

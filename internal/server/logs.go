@@ -20,6 +20,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/server/submission"
+	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
 
 const (
@@ -45,6 +46,7 @@ type logRelay struct {
 	relayedContent *ledgerpb.Content
 	// relayedUnsavedEpoch is the last epoch whose unsaved logs have been read, or named as lost.
 	relayedUnsavedEpoch uint64
+	hasCheckedRestores  bool
 }
 
 type logCursor struct {
@@ -92,6 +94,9 @@ func (r *logRelay) relayAvailable(ctx context.Context) (isFinished bool, err err
 	if object == nil && task.Spec.GetExec() != nil && ledger.IsFinished(task) && task.Epoch != 0 {
 		return true, explainMissingData(task)
 	}
+	if err := r.reportLostDisks(ctx, task); err != nil {
+		return true, err
+	}
 	if object != nil && task.Spec.Exec != nil {
 		if err := r.relayUnsaved(ctx, task, object); err != nil {
 			wait.Sleep(ctx, logPollInterval)
@@ -127,6 +132,28 @@ func (r *logRelay) relayAvailable(ctx context.Context) (isFinished bool, err err
 		err = status.FromContextError(ctx.Err()).Err()
 	}
 	return isFinished, err
+}
+
+// reportLostDisks names, once, a restore that may lack every trace of an instance of task.
+func (r *logRelay) reportLostDisks(ctx context.Context, task *ledgerpb.Task) error {
+	if r.hasCheckedRestores || task.Spec.GetExec() == nil || !ledger.HasRaisedEpoch(task) {
+		return nil
+	}
+	_, shard, err := r.submissions.QueryTask(ctx, r.key, &shardpb.Query{Kind: &shardpb.Query_Task{Task: r.key}})
+	if err != nil {
+		return err
+	}
+	result, err := r.shards.Query(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Settings{Settings: ledger.LostDiskPrefix}})
+	if err != nil {
+		return err
+	}
+	r.hasCheckedRestores = true
+	restoreTime := ledger.FindRestoreWithLostLogs(task, result.Settings)
+	if restoreTime == 0 || slices.ContainsFunc(r.cursors, func(c *logCursor) bool { return c.position.Epoch >= uint64(restoreTime) }) {
+		return nil
+	}
+	return r.sendLoss("any logs from before the restore at %s may be incomplete: a cell's disk was lost with the servers, and the task may have run there",
+		time.UnixMilli(restoreTime).UTC().Format(time.RFC3339))
 }
 
 // hasInstanceEnded reports whether the ledger no longer shows the instance of task, an earlier record.

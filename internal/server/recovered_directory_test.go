@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"os"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/cluster/enroll/enrollpb"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
@@ -174,4 +176,40 @@ func TestJoinBetweenTwoRecoveriesLeavesItsTokenUnused(t *testing.T) {
 	c.waitUntilReady()
 
 	requireCode(t, codes.OK, joinWithNewKey(c.operator.WithToken(created.Token)))
+}
+
+func TestLateServerReturnsItsRemovalOfAReplica(t *testing.T) {
+	t.Parallel()
+	for _, joinsAgain := range []bool{false, true} {
+		t.Run(fmt.Sprint("joins again: ", joinsAgain), func(t *testing.T) {
+			t.Parallel()
+			c := startTestCluster(t, 3, provision.Options{})
+			removed := c.nodes["s2"].server.credentials.Identity()
+			c.recoverWithoutChanges(func() {}, 0)
+			// Only the copy of s1 has the removal of s2.
+			lateCredentials := c.nodes["s1"].config.CredentialsDirectory
+			lost := require.Value(directory.Load(lateCredentials)).Edit()
+			lost.Servers, lost.Shards[0].Replicas = lost.Servers[:2], []string{"s0", "s1"}
+			lost.RevokeNode(removed, time.Now())
+			require.NoError(t, lost.Save(lateCredentials))
+			c.forceRecoveryToFinish()
+			if joinsAgain {
+				node := c.nodes["s2"]
+				require.NoError(t, os.RemoveAll(node.config.CredentialsDirectory))
+				c.joinNode(&umbrav1.CreateJoinTokenRequest{Role: umbrav1.NodeRole_NODE_ROLE_SERVER, Name: "s2", Address: node.address}, node.config.CredentialsDirectory)
+			}
+			c.startServer("s2")
+
+			c.startServer("s1")
+
+			require.WaitUntil(t, "the removed certificate is revoked", func() bool {
+				current := c.nodes["s0"].server.loadView()
+				return current.IsRevoked(removed) && len(current.ListLostRemovals()) == 0
+			})
+			c.waitUntilConverged()
+			if isListed := c.nodes["s0"].server.loadView().FindServer("s2") != nil; isListed != joinsAgain {
+				t.Errorf("s2 is listed = %t, expected %t", isListed, joinsAgain)
+			}
+		})
+	}
 }

@@ -162,6 +162,7 @@ func Start(config Config) (*Server, error) {
 	s.startLoop(directoryRefreshInterval, s.refreshDirectory)
 	s.startLoop(directoryRefreshInterval, s.retryDirectorySave)
 	s.startLoop(directoryRepairInterval, s.repairDirectoryCopies)
+	s.startLoop(directoryRepairInterval, s.newClusterService().repeatLostRemovals)
 	s.startLoop(directoryRefreshInterval, s.renewOwnCredentials)
 	s.startLoop(directoryRefreshInterval, (&submission.SlotMover{Router: s.submissions, IsLeader: s.leadsFirstShard, EndMove: s.endSlotMove, Logger: s.logger}).CopyRequestIDs)
 	s.startLoop(directoryRefreshInterval, s.upgradeCluster)
@@ -264,7 +265,7 @@ func (s *Server) registerServices() {
 	umbrav1.RegisterTenantServiceServer(s.gateway, &tenantService{policyClient: s.policies, isShardAvailable: s.submissions.IsAvailable})
 	umbrav1.RegisterPolicyServiceServer(s.gateway, &policyService{policyClient: s.policies})
 	umbrav1.RegisterTokenServiceServer(s.gateway, &tokenService{directoryCache: s.directoryCache, ledgerClock: s.ledgerClock})
-	umbrav1.RegisterClusterServiceServer(s.gateway, &clusterService{localReplicas: s.localReplicas, ledgerClock: s.ledgerClock, policies: s.policies, platforms: s.platforms})
+	umbrav1.RegisterClusterServiceServer(s.gateway, s.newClusterService())
 	backups := &backupService{directoryCache: s.directoryCache, ledgerClock: s.ledgerClock, submissions: s.submissions, lifetime: s.lifetime}
 	umbrav1.RegisterBackupServiceServer(s.gateway, backups)
 	s.metrics.registry.MustRegister(backups)
@@ -277,6 +278,10 @@ func (s *Server) registerServices() {
 	s.router.RegisterPeerService(s.gateway)
 	s.router.RegisterAgentService(s.gateway)
 	reflection.Register(publicServices{s.gateway})
+}
+
+func (s *Server) newClusterService() *clusterService {
+	return &clusterService{localReplicas: s.localReplicas, ledgerClock: s.ledgerClock, policies: s.policies, platforms: s.platforms}
 }
 
 func (s *Server) newTaskService() *taskService {

@@ -21,6 +21,8 @@ const (
 	supersededForkKey = restoreKeyPrefix + "superseded-fork"
 	// uncommittedMergeKey exists in a server's copy that has more than shard 0 has stored at its revision.
 	uncommittedMergeKey = restoreKeyPrefix + "uncommitted-merge"
+	// lostRemovalPrefix precedes the name of a server in ListLostRemovals.
+	lostRemovalPrefix = restoreKeyPrefix + "lost-removal/"
 )
 
 // MarkFork records, in a directory that is being edited, that it follows the recovery with recoveryID.
@@ -71,10 +73,37 @@ func (d Directory) mergeRevocations(other Directory) {
 		// A desired replica whose removal is lost may be a voter again.
 		name, isServer := strings.CutPrefix(node, pki.Identity{Role: pki.RoleServer}.String())
 		isReplica := isServer && slices.ContainsFunc(d.Shards, func(shard *directorypb.Shard) bool { return slices.Contains(shard.Replicas, name) })
-		if generation > d.RevokedNodes[node] && !strings.HasPrefix(node, restoreKeyPrefix) && !isReplica {
+		switch {
+		case generation <= d.RevokedNodes[node] || strings.HasPrefix(node, restoreKeyPrefix):
+		case !isReplica:
 			d.RevokedNodes[node] = generation
+		case other.FindServer(name) == nil:
+			d.RevokedNodes[lostRemovalPrefix+name] = generation
 		}
 	}
+	for name, generation := range other.ListLostRemovals() {
+		if generation > d.RevokedNodes[pki.Identity{Role: pki.RoleServer, Name: name}.String()] {
+			d.RevokedNodes[lostRemovalPrefix+name] = generation
+		}
+	}
+}
+
+// ListLostRemovals returns, by name, the generations with which a merged copy has revoked servers that were desired replicas of d.
+func (d Directory) ListLostRemovals() map[string]uint64 {
+	removals := map[string]uint64{}
+	for key, generation := range d.RevokedNodes {
+		if name, isRemoval := strings.CutPrefix(key, lostRemovalPrefix); isRemoval {
+			removals[name] = generation
+		}
+	}
+	return removals
+}
+
+// CompleteLostRemoval applies the revocation of an entry of ListLostRemovals, in a directory that is being edited.
+func (d Directory) CompleteLostRemoval(name string) {
+	node := pki.Identity{Role: pki.RoleServer, Name: name}.String()
+	d.RevokedNodes[node] = max(d.RevokedNodes[node], d.RevokedNodes[lostRemovalPrefix+name])
+	delete(d.RevokedNodes, lostRemovalPrefix+name)
 }
 
 // mergeKeys repeats the rotations of other, unless d has made its own since the fork.

@@ -2,7 +2,7 @@ package directory
 
 import (
 	"crypto/ed25519"
-	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -48,11 +48,15 @@ func TestMergeForkedCopyRevokesRemovedServers(t *testing.T) {
 	if merged.RevokedNodes["server/spare"] != 1 {
 		t.Errorf("RevokedNodes = %v, expected server/spare", merged.RevokedNodes)
 	}
-	var violation error
-	if merged.RevokedNodes["server/replica"] != 1 {
-		violation = errors.New("the certificate of the removed replica is valid again")
+	// The next revision arrives before the merge is committed.
+	next := base.EditForRecovery(7).Edit().MergeForkedCopy(merged)
+	if removals := next.ListLostRemovals(); len(removals) != 1 || removals["replica"] != 1 {
+		t.Errorf("lost removals = %v, expected only that of the replica", removals)
 	}
-	require.ExpectedFailure(t, "recovery-ignores-late-server", violation)
+	next.CompleteLostRemoval("replica")
+	if next.RevokedNodes["server/replica"] != 1 || len(next.ListLostRemovals()) > 0 {
+		t.Errorf("RevokedNodes = %v, expected server/replica and no lost removal", next.RevokedNodes)
+	}
 }
 
 func TestRestoredCopyLeadsAnOlderOneAfterARevisionGap(t *testing.T) {
@@ -104,4 +108,18 @@ func TestRestoreSlotsTakesTheVersionOfAnEqualTable(t *testing.T) {
 	if restored.SlotTableVersion != backedUp.SlotTableVersion {
 		t.Errorf("SlotTableVersion = %d, expected %d", restored.SlotTableVersion, backedUp.SlotTableVersion)
 	}
+}
+
+func TestMergeForkedCopyKeepsTheMoveOfAReplica(t *testing.T) {
+	base := Directory{&directorypb.Directory{Servers: []*directorypb.Server{{Name: "a"}, {Name: "b"}}, Shards: []*directorypb.Shard{{Replicas: []string{"a"}}}}}
+	lost := base.Edit()
+	lost.Shards[0].Replicas = []string{"a", "b"}
+
+	merged := base.EditForRecovery(7).MergeForkedCopy(lost)
+
+	var violation error
+	if replicas := merged.Shards[0].Replicas; len(replicas) != 2 {
+		violation = fmt.Errorf("replicas = %q, expected a and b", replicas)
+	}
+	require.ExpectedFailure(t, "recovery-ignores-late-server", violation)
 }

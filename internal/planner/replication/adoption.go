@@ -69,7 +69,7 @@ func parseListedTaskID(setting *ledgerpb.Setting) uint64 {
 	return id
 }
 
-// hasUnadoptedOutcome reports whether setting lists the outcome of a live task.
+// hasUnadoptedOutcome reports whether setting lists the outcome of a live task, or outputs that it has yet to adopt.
 // A directory that was restored from the backup alone has the backup's version until every server has started.
 func (m *Manager) hasUnadoptedOutcome(setting *ledgerpb.Setting) bool {
 	task := m.findListedTask(setting)
@@ -77,7 +77,11 @@ func (m *Manager) hasUnadoptedOutcome(setting *ledgerpb.Setting) bool {
 		return false
 	}
 	candidates, final := m.listCandidates(task, m.listHeldVersions(task, decodeListedVersions(setting)))
-	return final.GetExit() != nil && m.chooseCheckpoint(task, candidates, m.countUnlistedDisks) == final
+	if len(candidates) == 0 {
+		return false
+	}
+	chosen := m.chooseCheckpoint(task, candidates, m.countUnlistedDisks)
+	return final.GetExit() != nil && chosen == final || chosen.GetCheckpoint().GetOutputCount() > task.Checkpoint.GetOutputCount()
 }
 
 // listHeldVersions returns the versions, from the task's checkpoint on, that a present disk holds.
@@ -257,9 +261,9 @@ func (m *Manager) countUnlistedDisks(version *ledgerpb.ListedVersion) uint64 {
 	return m.countMissingDisks(slices.ContainsFunc(version.Holders, func(holder *ledgerpb.Replica) bool { return lifecycle.IsConnected(m.state, holder.Cell) }))
 }
 
-// findAwaitedHolder returns a task that would adopt another version if the named cell were connected, or nil.
-func (m *Manager) findAwaitedHolder() (_ *ledgerpb.Task, cellName string) {
-	for _, setting := range listSettings(m.state, listedVersionsPrefix) {
+// findAwaitedHolder returns a task, among those whose versions settings list, that would adopt another version if the named cell were connected, or nil.
+func (m *Manager) findAwaitedHolder(settings []*ledgerpb.Setting) (_ *ledgerpb.Task, cellName string) {
+	for _, setting := range settings {
 		task := m.findListedTask(setting)
 		if task == nil {
 			continue

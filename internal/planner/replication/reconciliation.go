@@ -49,6 +49,9 @@ func (m *Manager) ReconcileInventory(now int64, cellName string, inventory *ledg
 	}
 	transaction := m.committer.NewTransaction(now)
 	transaction.Settings = []*ledgerpb.Setting{encodeSetting(transaction, ledger.RestoreReportKey, report)}
+	if string(m.state.Setting(ledger.NewDiskPrefix+cellName).GetValue()) == "true" {
+		transaction.Settings = append(transaction.Settings, ledger.NewLostDiskSetting(transaction, report.RestoreTime.AsTime().UnixMilli()))
+	}
 	if inventory.IsLast && !slices.Contains(fetchingCells, cellName) {
 		record := lifecycle.CopyCell(cell.Record)
 		record.Reconciliation = ledgerpb.Reconciliation_RECONCILIATION_INVENTORY_RECEIVED
@@ -211,9 +214,15 @@ func (m *Manager) CheckCancellation(command *ledgerpb.Command) *ledgerpb.Result 
 	if count := m.countCellsWithoutInventory(""); count > 0 {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "the shard is being restored, and %d cells that may hold the task's outputs have sent no inventory", count)
 	}
-	if m.hasUnadoptedOutcome(m.state.Setting(makeListedVersionsKey(task.GetId()))) ||
-		task == nil && slices.ContainsFunc(listSettings(m.state, listedVersionsPrefix), m.hasUnadoptedOutcome) {
-		return commit.Refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "a task has ended after the backup, and gets its outcome when the restore finishes")
+	settings := []*ledgerpb.Setting{m.state.Setting(makeListedVersionsKey(task.GetId()))}
+	if task == nil {
+		settings = listSettings(m.state, listedVersionsPrefix)
+	}
+	if slices.ContainsFunc(settings, m.hasUnadoptedOutcome) {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "a task has ended or committed outputs after the backup, and gets those when the restore finishes")
+	}
+	if awaiting, cellName := m.findAwaitedHolder(settings); awaiting != nil {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "the shard is being restored, and cell %s, which may have the last copy of a checkpoint, is not connected", cellName)
 	}
 	return nil
 }
@@ -228,7 +237,7 @@ func (m *Manager) FinishRestore(now int64, command *ledgerpb.FinishRestoreComman
 	if count := report.CellsWithoutInventory; count > 0 && !command.Force {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "%d cells have sent no inventory; wait for them, or force the restore to finish", count)
 	}
-	if task, cellName := m.findAwaitedHolder(); task != nil && !command.Force {
+	if task, cellName := m.findAwaitedHolder(listSettings(m.state, listedVersionsPrefix)); task != nil && !command.Force {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "cell %s is not connected, and may have the last copy of a checkpoint of task %q of tenant %q; "+
 			"wait for it, or force the restore to finish", cellName, task.RequestId, task.Tenant)
 	}
@@ -257,6 +266,9 @@ func (m *Manager) FinishRestore(now int64, command *ledgerpb.FinishRestoreComman
 	transaction := m.committer.NewTransaction(now)
 	transaction.Settings = append(listDeletions(m.state, awaitedPlatformPrefix, listedVersionsPrefix, deferredCellPrefix, provisionalCellPrefix, previousCellCountKey, copyingResultsKey, ledger.NewDiskPrefix, backupSequenceKey, keptSequencesPrefix),
 		encodeSetting(transaction, ledger.RestoreReportKey, report), &ledgerpb.Setting{Key: ledger.ReconcilingKey})
+	if report.CellsWithoutInventory > 0 {
+		transaction.Settings = append(transaction.Settings, ledger.NewLostDiskSetting(transaction, report.RestoreTime.AsTime().UnixMilli()))
+	}
 	resumeExpiry(m.state, transaction, report.RestoreTime.AsTime().UnixMilli())
 	for cell := range m.state.Cells("") {
 		record := lifecycle.CopyCell(cell.Record)
