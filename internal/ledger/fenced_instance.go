@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -8,7 +9,8 @@ import (
 
 // A job may succeed on a silent cell before or after the ledger fences it. The fenced epoch never commits. But until
 // another instance has run the job, the task's next epoch may go to that cell as a collecting instance, which
-// stores the result again under its own epoch and commits it like any other.
+// stores the result again under its own epoch and commits it like any other. It may go to the partner
+// of a dispatch instead, and the task also takes the recovery points that either cell has saved.
 
 // GetFencedInstance returns the instance whose result the task, which may be nil, can still collect, or nil.
 func GetFencedInstance(task *ledgerpb.Task) *ledgerpb.FencedInstance {
@@ -21,11 +23,50 @@ func GetFencedInstance(task *ledgerpb.Task) *ledgerpb.FencedInstance {
 // IsCollecting reports whether the task, which may be nil, has a collecting instance.
 func IsCollecting(task *ledgerpb.Task) bool { return GetFencedInstance(task) != nil && IsStarted(task) }
 
-// MayCollect reports whether the task, which may be nil, can take the result that the named cell
-// has of epoch. Every epoch after the fenced one has at most stored the same result again.
+// ListFencedCells returns the cells that may have the job of fenced.
+func ListFencedCells(fenced *ledgerpb.FencedInstance) []string {
+	if fenced.Partner == "" {
+		return []string{fenced.Cell}
+	}
+	return []string{fenced.Cell, fenced.Partner}
+}
+
+// ViewFenceFrom returns fenced, which may be nil, with the named cell as its Cell, or nil if it names no such cell.
+func ViewFenceFrom(fenced *ledgerpb.FencedInstance, cellName string) *ledgerpb.FencedInstance {
+	switch {
+	case fenced == nil || fenced.Cell == cellName:
+		return fenced
+	case fenced.Partner != cellName || cellName == "":
+		return nil
+	}
+	swapped := CopyMessage(fenced)
+	swapped.Cell, swapped.Epoch, swapped.Partner, swapped.PartnerEpoch, swapped.HasExited = fenced.Partner, fenced.PartnerEpoch, fenced.Cell, fenced.Epoch, false
+	return swapped
+}
+
+// MayCollect reports whether the task, which may be nil, can take the result that the named cell has of epoch.
+// Every epoch after the fenced one is a grant, or has at most stored the same result again.
 func MayCollect(task *ledgerpb.Task, cellName string, epoch uint64) bool {
-	fenced := GetFencedInstance(task)
-	return fenced != nil && fenced.Cell == cellName && fenced.Epoch <= epoch && epoch < task.Epoch
+	fenced := ViewFenceFrom(GetFencedInstance(task), cellName)
+	return fenced != nil && fenced.Epoch <= epoch && epoch < task.Epoch
+}
+
+// describeLastInstance returns the cells and the epochs under which the job of task, which may be nil, may last have run, or nil.
+func describeLastInstance(task *ledgerpb.Task) *ledgerpb.FencedInstance {
+	if fenced := GetFencedInstance(task); fenced != nil || !IsStarted(task) {
+		return fenced
+	}
+	partner := GetPartner(task)
+	return &ledgerpb.FencedInstance{Cell: task.Cell, Epoch: task.Epoch, Partner: partner, PartnerEpoch: GetGrantedEpoch(task, partner)}
+}
+
+// IsEpochOfLastInstance reports whether the last instance of task, which may be nil, or one under its grants, may have saved a version under epoch.
+func IsEpochOfLastInstance(task *ledgerpb.Task, epoch uint64) bool {
+	if fenced := GetFencedInstance(task); fenced != nil {
+		return min(fenced.Epoch, cmp.Or(fenced.PartnerEpoch, fenced.Epoch)) <= epoch && epoch < task.Epoch
+	}
+	resetEpoch := GetDispatch(task).GetResetEpoch()
+	return IsStarted(task) && (epoch == task.Epoch || resetEpoch != 0 && (epoch == resetEpoch || epoch == resetEpoch+1))
 }
 
 // checkCollection requires that a result is collected only from the last instance that ran the job, and without a reservation.
@@ -34,12 +75,10 @@ func checkCollection(old, task *ledgerpb.Task) error {
 	if fenced == nil {
 		return nil
 	}
-	last := GetFencedInstance(old)
-	if last == nil && IsStarted(old) {
-		last = &ledgerpb.FencedInstance{Cell: old.Cell, Epoch: old.Epoch}
-	}
-	if fenced.Cell != last.GetCell() || fenced.Epoch != last.GetEpoch() || fenced.Epoch >= task.Epoch {
-		return fmt.Errorf("fenced_instance has cell=%q epoch=%d, expected the last instance {%v}: %w", fenced.Cell, fenced.Epoch, last, ErrEpochMismatch)
+	last := ViewFenceFrom(describeLastInstance(old), fenced.Cell)
+	isLast := last != nil && fenced.Epoch == last.Epoch && (fenced.Partner == "" || fenced.Partner == last.Partner && fenced.PartnerEpoch == last.PartnerEpoch)
+	if !isLast || fenced.Epoch >= task.Epoch {
+		return fmt.Errorf("fenced_instance is {%v}, expected the last instance {%v}: %w", fenced, describeLastInstance(old), ErrEpochMismatch)
 	}
 	if IsStarted(task) && (task.Cell != fenced.Cell || !HasJobExited(task) || len(task.Reservation) > 0) {
 		return fmt.Errorf("the instance on cell=%q may run, although it collects from cell=%q: %w", task.Cell, fenced.Cell, ErrMalformed)

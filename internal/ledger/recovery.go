@@ -11,7 +11,7 @@ import (
 )
 
 // A task's acknowledged checkpoint and its recovery points form one chain, in order of
-// version. Only the current instance extends the chain, and that instance resumed from its
+// version. Only the last instance extends the chain, and that instance resumed from its
 // end. Dropping the last point therefore discards a branch, and takes a new epoch if an
 // instance may yet restore that point.
 
@@ -122,9 +122,9 @@ func checkPoints(old, task *ledgerpb.Task) error {
 	case CompareVersions(last, oldLast) < 0,
 		IsNewCheckpoint(old, task) && !isPointAcknowledged(old, task) && CompareVersions(task.Checkpoint.GetContent(), oldLast) < 0:
 		return fmt.Errorf("a new version precedes the recovery point epoch=%d sequence=%d: %w", oldLast.Epoch, oldLast.Sequence, ErrVersionMismatch)
-	case isNewPoint(old, task) && (!IsStarted(old) || last.Epoch != old.Epoch):
+	case isNewPoint(old, task) && (!IsEpochOfLastInstance(old, last.Epoch) || last.Epoch > task.Epoch):
 		return fmt.Errorf("recovery point epoch=%d, current epoch=%d: %w", last.Epoch, old.GetEpoch(), ErrEpochMismatch)
-	case IsStarted(old) && IsStarted(task) && task.Epoch == old.Epoch && !HasSavedInstance(task) &&
+	case IsStarted(old) && IsStarted(task) && task.Epoch == old.Epoch && !HasSavedInstance(task) && !IsCollecting(task) &&
 		CompareVersions(GetResumePoint(task).GetContent(), GetResumePoint(old).GetContent()) != 0:
 		return fmt.Errorf("the resume point changed within epoch=%d: %w", task.Epoch, ErrEpochMismatch)
 	}

@@ -139,7 +139,7 @@ func (s *State) checkEpoch(old, task *ledgerpb.Task) error {
 		}
 	case IsAdoption(old, task):
 		return nil
-	case wasStarted != IsStarted(task):
+	case wasStarted != IsStarted(task), IsCollecting(task) && task.Cell != old.Cell:
 		expectedEpoch = s.GetNextEpoch(old)
 	case wasStarted && task.Cell != old.Cell:
 		expectedEpoch = GetSuccessorEpoch(old)

@@ -255,9 +255,6 @@ func (p *Planner) rejectExpired(now int64, task *ledgerpb.Task, cause lifecycle.
 		lifecycle.RejectTask(now, task, dependency.WaitingCause)
 		return
 	}
-	if p.liveness.AwaitResult(now, task, cause) {
-		return
-	}
 	deadline := p.suggestDeadline(now, task)
 	lifecycle.RejectTask(now, task, cause).SuggestedDeadline = deadline
 }

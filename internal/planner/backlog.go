@@ -245,6 +245,9 @@ func (p *Planner) scheduleRetry(now int64, w *waiter, task *ledgerpb.Task) {
 			retry = min(retry, changeTime)
 		}
 	}
+	if ledger.GetFencedInstance(task).GetWaitUntil() > now {
+		retry = min(retry, now+fencedCellPollInterval)
+	}
 	if overdueTime := getOverdueTime(task); w.isInPlan() && overdueTime > now {
 		retry = min(retry, overdueTime)
 	}
@@ -262,6 +265,9 @@ func (p *Planner) scheduleRetry(now int64, w *waiter, task *ledgerpb.Task) {
 	}
 	p.setRetry(w, retry)
 }
+
+// fencedCellPollInterval bounds the milliseconds from the report of the cell that a fenced task awaits to the task's restart.
+const fencedCellPollInterval = 1_000
 
 // restorePollInterval bounds the milliseconds from the end of a restore to the rejection of a task that had expired during it.
 const restorePollInterval = 3_000

@@ -24,6 +24,8 @@ func (p *Planner) resolveDispatch(now int64, cellName string, report *ledgerpb.C
 	grantedEpoch := ledger.GetGrantedEpoch(old, cellName)
 	isRelease := claim.GetEpoch() == 0 && cellName == old.GetCell()
 	if grantedEpoch == 0 || old.Epoch != claim.Dispatched.Epoch || claim.Epoch != grantedEpoch && !isRelease {
+		p.recordFencedPoint(now, claim.GetDispatched().GetTaskId(), cellName, report.LastPoint)
+		p.recordFencedPoint(now, claim.GetDispatched().GetTaskId(), cellName, claim.GetResumePoint())
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_STALE_EPOCH, "task %d grants no epoch=%d to cell %q", claim.GetDispatched().GetTaskId(), claim.GetEpoch(), cellName)
 	}
 	if cell := p.state.Cell(cellName); cell == nil || cell.Record.Liveness == ledgerpb.Liveness_LIVENESS_LOST {
@@ -39,12 +41,14 @@ func (p *Planner) resolveDispatch(now int64, cellName string, report *ledgerpb.C
 	}
 	task := lifecycle.CopyTask(old)
 	transaction := p.committer.NewTransaction(now, task)
-	isDescendant := claim.HasResult && report.HasJobEnded || p.replicas.AddClaimedPoint(transaction, task, claim.ResumePoint, cellName)
-	if !isDescendant || isRelease || !p.mayAdopt(now, task, cellName, report) {
-		lifecycle.ReleaseCell(now, task)
-		task.FencedInstance = nil
-		p.DecideOrReject(now, task, umbrav1.ReasonCode_REASON_CODE_INSTANCE_RESTARTED)
-		return p.committer.CommitResult(transaction, commit.EmptyResult)
+	if isRelease || !p.mayAdopt(now, task, cellName, report) {
+		if !report.LastPoint.GetIsRecoveryPoint() || !p.replicas.AddClaimedPoint(transaction, task, report.LastPoint, cellName) {
+			p.replicas.AddClaimedPoint(transaction, task, claim.ResumePoint, cellName)
+		}
+		return p.restartTask(transaction, task)
+	}
+	if hasResult := claim.HasResult && report.HasJobEnded; !hasResult && !p.replicas.AddClaimedPoint(transaction, task, claim.ResumePoint, cellName) {
+		return p.restartTask(transaction, task)
 	}
 	p.adoptInstance(now, task, cellName, report)
 	result := p.committer.CommitResult(transaction, commit.EmptyResult)
@@ -108,8 +112,17 @@ func (p *Planner) restartLostClaim(now int64, old *ledgerpb.Task, report *ledger
 	task := lifecycle.CopyTask(old)
 	transaction := p.committer.NewTransaction(now, task)
 	p.replicas.AddClaimedPoint(transaction, task, report.LastPoint, task.Cell)
-	lifecycle.ReleaseCell(now, task)
-	task.FencedInstance = nil
-	p.DecideOrReject(now, task, umbrav1.ReasonCode_REASON_CODE_INSTANCE_RESTARTED)
+	return p.restartTask(transaction, task)
+}
+
+// restartTask commits transaction with a fence of its task, a new record.
+func (p *Planner) restartTask(transaction *ledgerpb.Transaction, task *ledgerpb.Task) *ledgerpb.Result {
+	lifecycle.ReleaseCell(transaction.Time, task)
+	p.DecideOrReject(transaction.Time, task, umbrav1.ReasonCode_REASON_CODE_INSTANCE_RESTARTED)
 	return p.committer.CommitResult(transaction, commit.EmptyResult)
+}
+
+// MayReturnWork implements replication.Planner.
+func (p *Planner) MayReturnWork(now int64, task *ledgerpb.Task, cellName string) bool {
+	return p.liveness.MayReturnWork(now, task, cellName)
 }

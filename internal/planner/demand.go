@@ -155,7 +155,7 @@ func (p *Planner) checkHost(task *ledgerpb.Task, cell *cellEntry) (lifecycle.Cau
 func (p *Planner) checkHostInService(task *ledgerpb.Task, cell *cellEntry, isInService bool) (lifecycle.Cause, bool) {
 	isEligible := isInService && (task.Spec.Exec == nil || cell.Record.Agent.GetExecUnavailable() == "") &&
 		ledger.CanHost(cell.Record, task) && !p.isAvoided(task, cell) && !p.migrations.IsFailedTarget(p.getTime(), task, cell.name) &&
-		p.replicas.CanRestore(p.getTime(), task, cell.Cell) && !p.liveness.AwaitsNeighbor(p.getTime(), task, cell.Cell) && p.fleet.canRestoreImage(p.getTime(), task, cell)
+		p.replicas.CanRestore(p.getTime(), task, cell.Cell) && !p.liveness.AwaitsFencedCell(p.getTime(), task, cell.Cell) && p.fleet.canRestoreImage(p.getTime(), task, cell)
 	return lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_NO_ELIGIBLE_CELL}, !isEligible
 }
 

@@ -185,9 +185,13 @@ func TestSilentCellIsNotFencedWhileItsPartnerIsReporting(t *testing.T) {
 }
 
 func TestDrainAtContactDoesNotRecallAJobThatBackfillHasStarted(t *testing.T) {
-	g := newGapTest(t, 2)
+	fillCell := func(spec *pb.Spec) {
+		spec.Power, spec.MinPower, spec.Duration, spec.Platforms = 15e5, 15e5, 100*second, []string{"p0"}
+	}
+	g := newGapTest(t, 2, fillCell)
+	g.submit("p0-c1", fillCell, func(spec *pb.Spec) { spec.Duration = hour })
 	g.advance(18 * second)
-	id := g.submit("p0-c0", func(spec *pb.Spec) { spec.EarliestStart = g.now + 90*second })
+	id := g.submit("p0-c0", fillCell)
 	g.enterGap()
 	g.setDraining("p0-c0", true)
 	g.advance(10 * second)

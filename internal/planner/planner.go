@@ -165,6 +165,7 @@ func (p *Planner) completeTransaction(transaction *ledgerpb.Transaction) {
 	p.cancellations.CompleteTransaction(transaction)
 	p.assignDevices(transaction)
 	p.reconcileTransaction(transaction)
+	p.liveness.CompleteTransaction(transaction)
 	p.followProducers(transaction)
 	p.dependencies.CompleteTransaction(transaction)
 	gaps.CompleteTransaction(p.state, transaction)

@@ -61,6 +61,7 @@ func (p *Planner) finishRestore(now int64, command *ledgerpb.FinishRestoreComman
 			_ = p.committer.CommitTasks(now, task)
 		}
 	}
+	p.liveness.CollectRestoredResults(now)
 	return result
 }
 

@@ -97,7 +97,12 @@ func (c *Cell) advanceClaim(j *job) bool {
 		c.completeAdoption(j)
 		return true
 	case c.isSynchronized && !hasClaimedEpoch && (cl.isDecided || isObsolete):
-		c.discardClaim(j)
+		if j.hasCollectableResult() {
+			c.endClaim(j)
+			c.saveJobRecord(j)
+		} else {
+			c.discardClaim(j)
+		}
 		return true
 	case cl.HasResult && cl.reportNumber == 0 && (j.exit.GetInterrupted() || c.lacksObjectForResult(j)):
 		// The source may still deliver the result that this cell could not store.
@@ -109,6 +114,9 @@ func (c *Cell) advanceClaim(j *job) bool {
 	case !cl.isSaved && cl.offered != nil:
 		c.saveClaim(j)
 	case cl.Epoch == 0:
+		if j.phase != phaseAbsent { // Only if the cell is back after another process has replaced it.
+			c.removeInstance(j)
+		}
 		c.advanceRelease(j)
 	}
 	if c.isSynchronized && !c.contact.isPending && c.isDue(j, cl.reportAt) {
@@ -117,6 +125,11 @@ func (c *Cell) advanceClaim(j *job) bool {
 		c.reporters[cl.reportNumber] = j
 	}
 	return cl.mayRun
+}
+
+// hasCollectableResult reports whether the job has succeeded, and the ledger can verify what its result continues. That of release 0.4.0 has no ancestry.
+func (j *job) hasCollectableResult() bool {
+	return j.holdsSuccess() && (j.origin != nil || j.commit.ancestry != nil || !ledger.HasData(j.commit.content))
 }
 
 // isClaimLost reports whether the job has a claim without an instance, and will not start one.
@@ -173,7 +186,7 @@ func (c *Cell) completeAdoption(j *job) {
 	c.saveJobRecord(j)
 }
 
-// discardClaim ends the job's claim, if it has one, together with its instance. The result of that is never offered, since it may not continue the checkpoint.
+// discardClaim ends the job's claim, if it has one, together with its instance.
 func (c *Cell) discardClaim(j *job) {
 	if j.claim == nil {
 		return

@@ -19,12 +19,17 @@ func (j *job) holdsSuccess() bool {
 // keepsResult reports whether the job's instance is fenced, and its task may yet collect its result.
 func (c *Cell) keepsResult(j *job) bool {
 	switch {
-	case !j.holdsSuccess() || j.claim != nil || c.isCurrent(j) || c.isReconciling():
+	case !j.holdsSuccess() || j.claim != nil || c.isCurrent(j):
 		return false
 	case c.isOwner(j):
 		return ledger.MayCollect(j.task, c.config.Name, j.epoch)
 	}
 	return j.task == nil && !j.isResultSettled && !c.hasCommittedResult(j)
+}
+
+// isOfferUnanswered reports whether the job keeps a result, and the planner has not answered its last offer.
+func (c *Cell) isOfferUnanswered(j *job) bool {
+	return j.task == nil && c.keepsResult(j) && (j.report.number == 0 || c.reporters[j.report.number] != nil)
 }
 
 // hasCommittedResult reports whether the schedule shows the job's result as acknowledged.
@@ -60,7 +65,7 @@ func (c *Cell) adoptResult(j *job) {
 	j.instance = instance{
 		phase: phaseExited, epoch: j.task.Epoch, origin: j.task, exit: ledger.CopyMessage(j.exit), hasEnded: true,
 		lastSequence: original.GetSequence(), outputs: j.outputs, outputCount: j.outputCount,
-		unannouncedOutputCount: min(len(j.outputs), int(j.outputCount-ledger.GetResumePoint(j.task).GetOutputCount())),
+		unannouncedOutputCount: max(0, min(len(j.outputs), int(j.outputCount-ledger.GetResumePoint(j.task).GetOutputCount()))),
 		commit:                 &commit{purpose: PurposeResult, original: original, ancestry: j.commit.ancestry},
 	}
 	j.exit.Instance = j.getInstance()

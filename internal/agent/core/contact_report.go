@@ -46,7 +46,7 @@ func (c *Cell) sendContactReport() (wakeAt int64) {
 		c.visitJob(j)
 		isCurrent := j.claim == nil && c.isCurrent(j)
 		switch {
-		case isCurrent && j.hasEnded && !ledger.HasJobExited(j.task), !isCurrent && j.holdsSuccess() && !j.isResultSettled:
+		case isCurrent && j.hasEnded && !ledger.HasJobExited(j.task), !isCurrent && j.holdsSuccess() && (j.claim == nil || j.hasCollectableResult()) && !j.isResultSettled:
 			report.Ended = append(report.Ended, j.getInstance())
 			j.endReportAt = c.now + progressInterval
 		case isCurrent && j.phase != phaseAbsent && ledger.AwaitsStart(j.task, c.getLedgerTime()):

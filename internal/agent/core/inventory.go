@@ -56,7 +56,9 @@ func (c *Cell) advanceInventory() (wakeAt int64) {
 	case !c.sensor.isKnown || v.resultFetch != nil:
 	case c.now < v.retry.retryAt:
 		return v.retry.retryAt
-	case !v.isListed && slices.ContainsFunc(c.jobs.all, func(j *job) bool { return j.task == nil && j.hasUnsavedLogs || c.hasFencedResult(j) }):
+	case !v.isListed && slices.ContainsFunc(c.jobs.all, func(j *job) bool {
+		return j.task == nil && j.hasUnsavedLogs || c.hasFencedResult(j) || c.isOfferUnanswered(j)
+	}):
 		// The instance is being stopped, and then joins fencedInstances.
 	case !v.isListed && c.startResultFetch():
 	case !v.isListed:

@@ -34,6 +34,9 @@ func TestInventoryFollowsTheCaptureOfAFencedResult(t *testing.T) {
 			if len(h.cancelled) > 0 || capture.Exit == nil || !slices.Equal(capture.Task.Spec.OutputPaths, task.Spec.OutputPaths) {
 				t.Errorf("capture = %+v and cancelled = %v, expected a complete capture of the exit and its outputs", capture, h.cancelled)
 			}
+			h.expectNoOperation(core.OperationList)
+			h.cell.ApplyRefusal(h.now, h.lastNumber, pb.Refusal_REFUSAL_STALE_EPOCH)
+			h.cell.Advance(h.now)
 			h.complete(core.OperationStop, core.Result{})
 			h.complete(core.OperationList, core.Result{})
 		}

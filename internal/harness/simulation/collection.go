@@ -31,7 +31,7 @@ func isCollecting(task *ledgerpb.Task) bool {
 	return task.GetStatus() == ledgerpb.Status_STATUS_STARTED && task.FencedInstance != nil
 }
 
-// checkCollection checks that a result comes only from the last instance that has run the job,
+// checkCollection checks that a result comes only from the last instance that has run the job, or from its partner,
 // and that a reported one is given up only with its cell, its disk or its agent's process.
 func (l *ledgerChecker) checkCollection(old, task *ledgerpb.Task) {
 	c := l.cluster
@@ -41,7 +41,11 @@ func (l *ledgerChecker) checkCollection(old, task *ledgerpb.Task) {
 			if earlier.Status != ledgerpb.Status_STATUS_STARTED || isCollecting(earlier) {
 				continue
 			}
-			if earlier.Cell != task.Cell || earlier.Epoch != task.FencedInstance.Epoch || len(task.Reservation) > 0 {
+			expectedEpoch := earlier.Epoch
+			if task.Cell == earlier.Dispatch.GetPartner() {
+				expectedEpoch = earlier.Dispatch.ResetEpoch + 1
+			}
+			if task.Cell != earlier.Cell && task.Cell != earlier.Dispatch.GetPartner() || task.FencedInstance.Epoch != expectedEpoch || len(task.Reservation) > 0 {
 				c.Failf("P3: %v collects epoch=%d, but the last instance was %v", taskSummary{task}, task.FencedInstance.Epoch, taskSummary{earlier})
 			}
 			break

@@ -369,7 +369,8 @@ func (l *ledgerChecker) checkCheckpoint(old, task *ledgerpb.Task) {
 	c, content := l.cluster, task.Checkpoint.GetContent()
 	wasStarted := old.GetStatus() == ledgerpb.Status_STATUS_STARTED
 	isNew := getVersionKey(0, content) != getVersionKey(0, old.GetCheckpoint().GetContent())
-	if wasStarted && task.Status == ledgerpb.Status_STATUS_STARTED && task.Cell != old.Cell {
+	// checkCollection checks the cell of a collecting instance, which runs no job.
+	if wasStarted && task.Status == ledgerpb.Status_STATUS_STARTED && task.Cell != old.Cell && (!isCollecting(task) || task.Epoch <= old.Epoch) {
 		c.counters["moves committed"]++
 		final := content
 		if points := task.Recovery.GetPoints(); len(points) > 0 {

@@ -15,7 +15,7 @@ func isNewPoint(old *ledgerpb.Task, content *ledgerpb.Content) bool {
 }
 
 // checkPoints checks that the state of each recovery point continues that of its predecessor, and that
-// a new point comes from the current instance and is on the disks that it names.
+// a new point comes from the last instance that has run the job, and is on the disks that it names.
 func (l *ledgerChecker) checkPoints(old, task *ledgerpb.Task) {
 	c, ancestor := l.cluster, task.Checkpoint.GetContent()
 	for _, point := range task.Recovery.GetPoints() {
@@ -27,7 +27,8 @@ func (l *ledgerChecker) checkPoints(old, task *ledgerpb.Task) {
 			continue
 		}
 		c.counters["recovery points recorded"]++
-		if old.GetStatus() != ledgerpb.Status_STATUS_STARTED || point.Content.Epoch != old.Epoch {
+		// The point of a granted epoch is recorded only with or after the fence of that epoch.
+		if !slices.Contains(l.listEpochsOfLastInstance(task.Id), point.Content.Epoch) || point.Content.Epoch > task.Epoch {
 			c.Failf("P3: task %d recorded a recovery point of epoch %d in epoch %d", task.Id, point.Content.Epoch, old.GetEpoch())
 		}
 		for _, holder := range point.Holders {
@@ -39,6 +40,18 @@ func (l *ledgerChecker) checkPoints(old, task *ledgerpb.Task) {
 	if last := old.GetRecovery().GetPoints(); len(last) > 0 && isLive(task) && !l.descendsFrom(ancestor, last[len(last)-1].Content) {
 		c.counters["branches discarded"]++
 	}
+}
+
+// listEpochsOfLastInstance returns the epoch of the task's last instance that has run its job, and those that were granted to it.
+func (l *ledgerChecker) listEpochsOfLastInstance(id uint64) []uint64 {
+	revisions := l.listLastInstance(id)
+	if len(revisions) == 0 {
+		return nil
+	}
+	if resetEpoch := revisions[0].Dispatch.GetResetEpoch(); resetEpoch != 0 {
+		return []uint64{revisions[0].Epoch, resetEpoch, resetEpoch + 1}
+	}
+	return []uint64{revisions[0].Epoch}
 }
 
 // descendsFrom reports whether the outputs in content include those in ancestor. Either may be nil.

@@ -44,8 +44,6 @@ type FencedInstance struct {
 	// The other cell of a dispatch, if that may have the job, and the lowest epoch under which it would.
 	Partner      string `protobuf:"bytes,620,opt,name=partner,proto3" json:"partner,omitempty"`
 	PartnerEpoch uint64 `protobuf:"varint,621,opt,name=partner_epoch,json=partnerEpoch,proto3" json:"partner_epoch,omitempty"`
-	// The cell has not reported since a planned gap, so the ledger knows nothing of what the job has done in it.
-	FollowsGap bool `protobuf:"varint,622,opt,name=follows_gap,json=followsGap,proto3" json:"follows_gap,omitempty"`
 	// Until this time the task starts no instance while one of the cells has yet to report.
 	WaitUntil     int64 `protobuf:"varint,623,opt,name=wait_until,json=waitUntil,proto3" json:"wait_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -159,13 +157,6 @@ func (x *FencedInstance) GetPartnerEpoch() uint64 {
 	return 0
 }
 
-func (x *FencedInstance) GetFollowsGap() bool {
-	if x != nil {
-		return x.FollowsGap
-	}
-	return false
-}
-
 func (x *FencedInstance) GetWaitUntil() int64 {
 	if x != nil {
 		return x.WaitUntil
@@ -230,7 +221,7 @@ var File_ledger_ledgerpb_fenced_instance_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_fenced_instance_proto_rawDesc = "" +
 	"\n" +
-	"%ledger/ledgerpb/fenced_instance.proto\x12\fumbra.ledger\x1a\x13umbra/v1/task.proto\"\x80\x04\n" +
+	"%ledger/ledgerpb/fenced_instance.proto\x12\fumbra.ledger\x1a\x13umbra/v1/task.proto\"\xde\x03\n" +
 	"\x0eFencedInstance\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1d\n" +
@@ -245,9 +236,7 @@ const file_ledger_ledgerpb_fenced_instance_proto_rawDesc = "" +
 	"\x13rejection_requested\x18\b \x01(\x03R\x12rejectionRequested\x12/\n" +
 	"\x13rejection_available\x18\t \x01(\x03R\x12rejectionAvailable\x12\x19\n" +
 	"\apartner\x18\xec\x04 \x01(\tR\apartner\x12$\n" +
-	"\rpartner_epoch\x18\xed\x04 \x01(\x04R\fpartnerEpoch\x12 \n" +
-	"\vfollows_gap\x18\xee\x04 \x01(\bR\n" +
-	"followsGap\x12\x1e\n" +
+	"\rpartner_epoch\x18\xed\x04 \x01(\x04R\fpartnerEpoch\x12\x1e\n" +
 	"\n" +
 	"wait_until\x18\xef\x04 \x01(\x03R\twaitUntil\"D\n" +
 	"\x13MissingResultReport\x12\x17\n" +

@@ -56,18 +56,6 @@ func (m *FencedInstance) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf8
 	}
-	if m.FollowsGap {
-		i--
-		if m.FollowsGap {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x26
-		i--
-		dAtA[i] = 0xf0
-	}
 	if m.PartnerEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartnerEpoch))
 		i--
@@ -222,9 +210,6 @@ func (m *FencedInstance) SizeVT() (n int) {
 	}
 	if m.PartnerEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PartnerEpoch))
-	}
-	if m.FollowsGap {
-		n += 3
 	}
 	if m.WaitUntil != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WaitUntil))
@@ -514,26 +499,6 @@ func (m *FencedInstance) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 622:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FollowsGap", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.FollowsGap = bool(v != 0)
 		case 623:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WaitUntil", wireType)

@@ -3920,6 +3920,8 @@ type Cell struct {
 	NextContactAt int64 `protobuf:"varint,400,opt,name=next_contact_at,json=nextContactAt,proto3" json:"next_contact_at,omitempty"`
 	// The cell has not been connected since a planned gap.
 	IsSilentSinceGap bool `protobuf:"varint,620,opt,name=is_silent_since_gap,json=isSilentSinceGap,proto3" json:"is_silent_since_gap,omitempty"`
+	// When the cell was fenced. 0 unless it is lost, and before version 6 of the directory.
+	LostAt int64 `protobuf:"varint,621,opt,name=lost_at,json=lostAt,proto3" json:"lost_at,omitempty"`
 	// Increases when the cell returns with another disk. Copies of an earlier
 	// incarnation do not count.
 	Incarnation uint64     `protobuf:"varint,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -4026,6 +4028,13 @@ func (x *Cell) GetIsSilentSinceGap() bool {
 		return x.IsSilentSinceGap
 	}
 	return false
+}
+
+func (x *Cell) GetLostAt() int64 {
+	if x != nil {
+		return x.LostAt
+	}
+	return 0
 }
 
 func (x *Cell) GetIncarnation() uint64 {
@@ -5674,7 +5683,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"is_partner\x18> \x01(\bR\tisPartner\x12\x19\n" +
 	"\bhad_copy\x18? \x01(\bR\ahadCopy\x12?\n" +
 	"\x0ffetching_result\x18\xa0\x01 \x01(\v2\x15.umbra.ledger.ContentR\x0efetchingResult\x12\x1c\n" +
-	"\tis_ground\x18\x90\x03 \x01(\bR\bisGround\"\x9d\a\n" +
+	"\tis_ground\x18\x90\x03 \x01(\bR\bisGround\"\xb7\a\n" +
 	"\x04Cell\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bplatform\x18\x02 \x01(\tR\bplatform\x12)\n" +
@@ -5682,7 +5691,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\bliveness\x18\x04 \x01(\x0e2\x16.umbra.ledger.LivenessR\bliveness\x12-\n" +
 	"\x12are_copies_expired\x18\xac\x02 \x01(\bR\x10areCopiesExpired\x12'\n" +
 	"\x0fnext_contact_at\x18\x90\x03 \x01(\x03R\rnextContactAt\x12.\n" +
-	"\x13is_silent_since_gap\x18\xec\x04 \x01(\bR\x10isSilentSinceGap\x12 \n" +
+	"\x13is_silent_since_gap\x18\xec\x04 \x01(\bR\x10isSilentSinceGap\x12\x18\n" +
+	"\alost_at\x18\xed\x04 \x01(\x03R\x06lostAt\x12 \n" +
 	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\x12\x1a\n" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x125\n" +
 	"\ttelemetry\x18\a \x01(\v2\x17.umbra.ledger.TelemetryR\ttelemetry\x12/\n" +

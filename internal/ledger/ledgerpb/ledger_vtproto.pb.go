@@ -3430,6 +3430,13 @@ func (m *Cell) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LostAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostAt))
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.IsSilentSinceGap {
 		i--
 		if m.IsSilentSinceGap {
@@ -6008,6 +6015,9 @@ func (m *Cell) SizeVT() (n int) {
 	}
 	if m.IsSilentSinceGap {
 		n += 3
+	}
+	if m.LostAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15942,6 +15952,25 @@ func (m *Cell) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSilentSinceGap = bool(v != 0)
+		case 621:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostAt", wireType)
+			}
+			m.LostAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -65,7 +65,8 @@ func CopyCell(cell *ledgerpb.Cell) *ledgerpb.Cell {
 		Limits: cell.Limits, TelemetryStale: cell.TelemetryStale, Deleted: cell.Deleted,
 		Reconciliation: cell.Reconciliation, Quarantine: cell.Quarantine,
 		Cordoned: cell.Cordoned, MaintenanceWindows: cell.MaintenanceWindows, DrainsForMaintenance: cell.DrainsForMaintenance,
-		DuplicateAgent: cell.DuplicateAgent, ReplacedBootIds: cell.ReplacedBootIds, NextContactAt: cell.NextContactAt, IsSilentSinceGap: cell.IsSilentSinceGap,
+		DuplicateAgent: cell.DuplicateAgent, ReplacedBootIds: cell.ReplacedBootIds, NextContactAt: cell.NextContactAt,
+		IsSilentSinceGap: cell.IsSilentSinceGap, LostAt: cell.LostAt,
 	}
 }
 

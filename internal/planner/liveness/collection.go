@@ -3,6 +3,8 @@ package liveness
 import (
 	"cmp"
 
+	"google.golang.org/protobuf/proto"
+
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -18,34 +20,49 @@ import (
 const (
 	// ResultTimeout is for how long after its deadline a task awaits a result from a lost platform.
 	ResultTimeout = 24 * 3_600_000
-	// ResetTimeout is for how long a task awaits a reported result from one lost cell, which may only have been reset.
+	// ResetTimeout is for how long a task awaits a result from one lost cell, which may only have been reset.
 	ResetTimeout = 5 * 60_000
 	// exitReportDelay bounds the time from a job's exit to its report, on a cell that sends heartbeats.
 	exitReportDelay = 3_000
 )
 
-// CollectResult gives a waiting task a collecting instance on the named cell, if it can take the result that instance has left there.
+// CollectResult gives a task a collecting instance on the named cell, if it can take the result that instance has left there.
+// During a reconciliation it only records that result, for CollectRestoredResults.
 func (m *Monitor) CollectResult(now int64, cellName string, instance *ledgerpb.Instance) {
 	old := m.state.Task(instance.GetTaskId())
 	if !ledger.MayCollect(old, cellName, instance.GetEpoch()) {
 		return
 	}
-	if ledger.IsStarted(old) {
+	if ledger.IsStarted(old) && old.Cell == cellName {
 		m.confirmAwaitedResult(now, old)
 		return
 	}
-	fenced := lifecycle.DescribeFence(now, old)
+	if ledger.IsStarted(old) && old.FencedInstance.HasExited && m.HasReported(now, old.Cell) {
+		return // Both cells have the result.
+	}
+	task, fenced := lifecycle.CopyTask(old), ledger.ViewFenceFrom(lifecycle.DescribeFence(now, old), cellName)
 	fenced.HasExited = true
-	if !m.canCollect(old, fenced) {
+	switch record := m.state.Cell(cellName).Record; {
+	case m.state.MayAdoptData(old):
+		if fenced.TaskEpoch = old.Epoch; proto.Equal(fenced, old.FencedInstance) {
+			return
+		}
+		task.FencedInstance = fenced
+	case !m.canCollect(old, fenced), m.mustAbandonResult(now, old, record), isFencedForDisk(record) && !m.mayReturnResult(now, old, fenced):
 		return
+	default:
+		startCollection(now, task, fenced, umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET)
 	}
-	if record := m.state.Cell(cellName).Record; ledger.IsQuarantined(record) && m.canRestartElsewhere(now, old, cellName) ||
-		isFencedForDisk(record) && !m.mayReturnResult(now, old, fenced) {
-		return
-	}
-	task := lifecycle.CopyTask(old)
-	startCollection(now, task, fenced, umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET)
 	_ = m.committer.CommitTasks(now, task)
+}
+
+// CollectRestoredResults follows the end of a reconciliation. It collects the reported results that the restore has not adopted.
+func (m *Monitor) CollectRestoredResults(now int64) {
+	for _, task := range m.state.Tasks() {
+		if fenced := ledger.GetFencedInstance(task); fenced.GetHasExited() && (m.HasReported(now, fenced.Cell) || m.MayReturnWork(now, task, fenced.Cell)) {
+			m.CollectResult(now, fenced.Cell, &ledgerpb.Instance{TaskId: task.Id, Epoch: fenced.Epoch})
+		}
+	}
 }
 
 // confirmAwaitedResult records that the cell of a collecting task has the result, which may need further contacts to commit.
@@ -60,22 +77,26 @@ func (m *Monitor) confirmAwaitedResult(now int64, old *ledgerpb.Task) {
 	_ = m.committer.CommitTasks(now, task)
 }
 
-// AwaitResult gives task, a new record that has no time left to run its job, a collecting
-// instance if a silent cell may have its result. Otherwise it returns false and changes nothing.
-func (m *Monitor) AwaitResult(now int64, task *ledgerpb.Task, cause lifecycle.Cause) bool {
-	if !ledger.IsStarted(task) && task.FencedInstance == nil {
-		return false
+// awaitResult replaces the rejection in task, the next revision of old, with a collecting instance, if a cell that has not reported may have its result.
+func (m *Monitor) awaitResult(now int64, old, task *ledgerpb.Task) {
+	last := m.describeFence(now, task)
+	if last == nil {
+		return
 	}
-	fenced := lifecycle.DescribeFence(now, m.state.Task(task.Id))
-	if !m.canCollect(task, fenced) || !m.mayReturnResult(now, task, fenced) {
-		return false
+	for _, name := range ledger.ListFencedCells(last) {
+		fenced := ledger.ViewFenceFrom(last, name)
+		if !m.canCollect(task, fenced) || !m.mayReturnResult(now, task, fenced) {
+			continue
+		}
+		cause := getRejectionCause(fenced).OrElse(lifecycle.GetCause(task))
+		fenced.RejectionReason, fenced.RejectionResource = cause.Reason, cause.Resource
+		fenced.RejectionRequested, fenced.RejectionAvailable = cause.Requested, cause.Available
+		task.Status, task.Decision, task.FinishedAt = old.Status, old.Decision, 0
+		lifecycle.RewindProgress(now, task)
+		startCollection(now, task, fenced, umbrav1.ReasonCode_REASON_CODE_CELL_UNREACHABLE)
+		m.nameSilentPlatform(task.Decision)
+		return
 	}
-	cause = getRejectionCause(fenced).OrElse(cause.OrElse(lifecycle.Cause{}))
-	fenced.RejectionReason, fenced.RejectionResource = cause.Reason, cause.Resource
-	fenced.RejectionRequested, fenced.RejectionAvailable = cause.Requested, cause.Available
-	startCollection(now, task, fenced, umbrav1.ReasonCode_REASON_CODE_CELL_UNREACHABLE)
-	m.nameSilentPlatform(task.Decision)
-	return true
 }
 
 // getRejectionCause returns the cause with which the task of fenced is rejected if no result arrives. It may be zero.
@@ -99,24 +120,21 @@ func (m *Monitor) canCollect(task *ledgerpb.Task, fenced *ledgerpb.FencedInstanc
 		(object == nil || ledger.FindReplica(object, cell.Name) != nil || cell.GetVacancy().Get(timeline.Storage) >= object.ReservedBytes+task.Spec.UnpackedBytes)
 }
 
-// mayReturnResult reports whether the cell of fenced is absent, and may return with a result of the task.
+// mayReturnResult reports whether the cell of fenced has yet to report or to deliver a result of the task, and may still do so.
 func (m *Monitor) mayReturnResult(now int64, task *ledgerpb.Task, fenced *ledgerpb.FencedInstance) bool {
 	cell := m.state.Cell(fenced.Cell)
 	record := cell.Record
-	isGone := ledger.IsLeavingService(record) && record.Liveness == ledgerpb.Liveness_LIVENESS_LOST
 	switch {
-	case isGone || now >= task.Spec.Deadline+ResultTimeout:
+	case isGone(record) || now >= task.Spec.Deadline+ResultTimeout:
 		return false
-	case ledger.HasDiskFault(record):
-		return fenced.HasExited && now < fenced.StoppedAt+ResetTimeout
-	case record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED:
-		return false
+	case m.HasReported(now, cell.Name):
+		return ledger.HasDiskFault(record) && fenced.HasExited && now < fenced.StoppedAt+ResetTimeout
 	case m.isResponsive(now, cell):
-		return m.cellLinks[cell.Name].awaitsSchedule // Its reports follow its schedule.
+		return true // Its reports follow its schedule.
 	case !fenced.HasExited && !ledger.IsCollecting(m.state.Task(task.Id)) && m.getLastAcknowledgement(cell.Name) >= fenced.StoppedAt+exitReportDelay:
 		return false // The cell has stopped the job, and would have reported an earlier exit.
 	}
-	mayBeReset := fenced.HasExited && now < max(fenced.StoppedAt, m.GetLastHeartbeat(cell.Name), m.leaderSince)+ResetTimeout
+	mayBeReset := (fenced.HasExited || record.IsSilentSinceGap) && m.mayBeInReset(now, cell, fenced)
 	return mayBeReset || m.isLinkSuspected(now, cell) || m.getHeartbeatAge(now, cell) < m.getCellTimeout()
 }
 
@@ -127,19 +145,7 @@ func (m *Monitor) isLinkSuspected(now int64, cell *ledger.Cell) bool {
 		cell.Record.Liveness == ledgerpb.Liveness_LIVENESS_UNREACHABLE && !m.hasFailedAlone(now, cell, link)
 }
 
-// AwaitsNeighbor reports whether the waiting task must not start on cell, because their
-// platform is just returning, and the cell that may have the task's result has yet to register.
-func (m *Monitor) AwaitsNeighbor(now int64, task *ledgerpb.Task, cell *ledger.Cell) bool {
-	fenced := ledger.GetFencedInstance(task)
-	if fenced == nil {
-		return false
-	}
-	holder := m.state.Cell(fenced.Cell)
-	return holder != nil && holder.Record.Platform == cell.Record.Platform && m.isLinkSuspected(now, holder) && m.mayReturnResult(now, task, fenced) &&
-		now+m.getCellTimeout() < lifecycle.ComputeExpiry(task)
-}
-
-// RecordMissingResult returns a collecting task to the backlog, or rejects it.
+// RecordMissingResult returns a collecting task to the backlog, or rejects it. The other cell of its dispatch may still have the result.
 func (m *Monitor) RecordMissingResult(now int64, cellName string, report *ledgerpb.MissingResultReport) *ledgerpb.Result {
 	old, refusal := m.committer.FindInstance(cellName, &ledgerpb.Instance{TaskId: report.GetTaskId(), Epoch: report.GetEpoch()})
 	if !ledger.IsCollecting(old) {
@@ -147,8 +153,10 @@ func (m *Monitor) RecordMissingResult(now int64, cellName string, report *ledger
 	}
 	task := lifecycle.CopyTask(old)
 	lifecycle.ReleaseCell(now, task)
-	task.FencedInstance = nil
 	fenced := old.FencedInstance
+	if task.FencedInstance = ledger.ViewFenceFrom(task.FencedInstance, fenced.Partner); task.FencedInstance != nil {
+		task.FencedInstance.Partner, task.FencedInstance.PartnerEpoch = "", 0
+	}
 	m.placer.DecideOrRejectWithCause(now, task, getRejectionCause(fenced).OrElse(lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_CELL_LOST}))
 	return m.committer.CommitResult(m.committer.NewTransaction(now, task), commit.EmptyResult)
 }

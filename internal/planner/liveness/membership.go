@@ -10,6 +10,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+	"github.com/kobalt-orbital/umbra/internal/planner/gaps"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
@@ -18,7 +19,10 @@ func (m *Monitor) RegisterAgent(now int64, registration *ledgerpb.Registration) 
 	result := m.connectCell(now, registration)
 	if result.Refusal == ledgerpb.Refusal_REFUSAL_NONE {
 		for _, instance := range registration.Retained {
-			m.CollectResult(now, registration.Cell, instance)
+			// A cell also retains an instance that it has released, whose result only its partner may have.
+			if ledger.GetFencedInstance(m.state.Task(instance.GetTaskId())).GetPartner() == "" {
+				m.CollectResult(now, registration.Cell, instance)
+			}
 		}
 	}
 	return result
@@ -134,7 +138,12 @@ func (m *Monitor) restartLostInstances(now int64, cell *ledger.Cell, registratio
 			tasks = append(tasks, lifecycle.WithoutMove(old))
 		}
 		switch {
-		case old.Cell != cell.Name || isRetained:
+		case old.Cell != cell.Name:
+		case isRetained && isUnresolved(old): // The process that another had replaced is back.
+			task := lifecycle.CopyTask(old)
+			gaps.EditDispatch(task).AwaitsPartner = false
+			tasks = append(tasks, task)
+		case isRetained:
 		case m.AwaitsReport(now, ledger.GetPartner(old)):
 			tasks = append(tasks, markUnresolved(old))
 		default:

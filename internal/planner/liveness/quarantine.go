@@ -140,6 +140,21 @@ func (m *Monitor) isFailureShared(now int64, cellName string) bool {
 	return failingCount > 1 && 2*failingCount > len(cells) || !m.isMinority(m.health.countFailingReceivers(now))
 }
 
+// extendSeries counts a failure with peer, and returns the series.
+func (h *cellHealth) extendSeries(now int64, key seriesKey, peer string) failureSeries {
+	series := h.series[key]
+	if series.count == 0 || now-series.lastAt > maxSeriesGap {
+		series = failureSeries{firstAt: now}
+	}
+	series.count++
+	series.lastAt = now
+	if len(series.distinctPeers) < key.activity.countRequiredPeers() && !slices.Contains(series.distinctPeers, peer) {
+		series.distinctPeers = append(series.distinctPeers, peer)
+	}
+	h.series[key] = series
+	return series
+}
+
 // recordFailure counts a failure of the cell, and quarantines the cell if that completes a series.
 // peer is the peer of the failed copy, or the tenant whose job it interrupted.
 func (m *Monitor) recordFailure(now int64, cellName string, failed activity, peer string) {
@@ -147,15 +162,7 @@ func (m *Monitor) recordFailure(now int64, cellName string, failed activity, pee
 	if cell == nil || !ledger.IsSchedulable(cell.Record) {
 		return
 	}
-	series := m.health.series[key]
-	if series.count == 0 || now-series.lastAt > maxSeriesGap {
-		series = failureSeries{firstAt: now}
-	}
-	series.count++
-	series.lastAt = now
-	if len(series.distinctPeers) < failed.countRequiredPeers() && !slices.Contains(series.distinctPeers, peer) {
-		series.distinctPeers = append(series.distinctPeers, peer)
-	}
+	series := m.health.extendSeries(now, key, peer)
 	series.hasNeighbor = series.hasNeighbor || failed != activityJob && m.replicas.FindPlatformOf(peer) == m.replicas.FindPlatformOf(cellName)
 	m.health.series[key] = series
 	if series.count < MinSeriesLength || failed != activityJob && !series.hasNeighbor || len(series.distinctPeers) < failed.countRequiredPeers() ||
@@ -202,7 +209,8 @@ func (m *Monitor) RecordCopyFailure(now int64, reporter, failedCell string, task
 			m.recordFailure(now, reporter, activitySend, failedCell)
 		}
 	case !ledger.HasDiskFault(cell.Record) && ledger.IsStarted(task) && task.Cell == reporter:
-		m.abandonBlockedJob(now, task, cell.Record.Quarantine)
+		m.health.extendSeries(now, seriesKey{reporter, activitySend}, failedCell)
+		m.abandonBlockedJob(now, task, cell.Record)
 	}
 }
 
@@ -248,7 +256,7 @@ func (m *Monitor) checkQuarantine(now int64, cell *ledger.Cell) {
 	}
 	for task := range m.state.RereadTasks(cell.Tasks()) {
 		if ledger.IsStarted(task) && task.Cell == cell.Name && ledger.NeedsObject(task.Spec) {
-			m.abandonBlockedJob(now, task, quarantine)
+			m.abandonBlockedJob(now, task, cell.Record)
 		}
 	}
 	if age := now - quarantine.StartedAt; age >= maxQuarantineWait || cell.JobCount == 0 && age >= m.getCellTimeout() {
@@ -256,18 +264,33 @@ func (m *Monitor) checkQuarantine(now int64, cell *ledger.Cell) {
 	}
 }
 
-// abandonBlockedJob requeues a task that cannot commit on its quarantined cell, once it has waited for as long
-// as its unsaved work would take to repeat, or sooner if the restart could not otherwise meet its deadline.
-// A result is given up only for an instance that can start at once, and never on the delayed report of a silent cell.
-func (m *Monitor) abandonBlockedJob(now int64, task *ledgerpb.Task, quarantine *ledgerpb.Quarantine) {
+// abandonBlockedJob requeues a task that cannot commit on its quarantined cell, but never on the delayed report of a silent one.
+func (m *Monitor) abandonBlockedJob(now int64, task *ledgerpb.Task, cell *ledgerpb.Cell) {
+	isDue := m.hasAwaitedRecovery(now, task, cell.Quarantine) && (!ledger.HasJobExited(task) || m.mustAbandonResult(now, task, cell))
+	if isDue && lifecycle.IsConnected(m.state, task.Cell) {
+		_ = m.committer.CommitTasks(now, m.placer.Requeue(now, task, umbrav1.ReasonCode_REASON_CODE_CELL_LOST))
+	}
+}
+
+// hasAwaitedRecovery reports whether quarantine has lasted for as long as the task's unsaved
+// work would take to repeat, or for as long as a restart can wait and still meet the deadline.
+func (m *Monitor) hasAwaitedRecovery(now int64, task *ledgerpb.Task, quarantine *ledgerpb.Quarantine) bool {
 	wait := int64(maxQuarantineWait)
 	if start, end := m.computeRecoveryWindow(task); now <= end {
 		unsavedTime := (ledger.EstimateWorkDone(task, quarantine.StartedAt) - ledger.FindOffCellCheckpoint(task).GetWorkDone()) / task.Spec.Power
+		if ledger.HasJobExited(task) && quarantine.ExpiresAt == 0 {
+			unsavedTime = wait // The disk is faulty, but a full one still sends.
+		}
 		wait = max(minQuarantineWait, min(wait, unsavedTime, start-quarantine.StartedAt))
 	}
-	if now-quarantine.StartedAt >= wait && lifecycle.IsConnected(m.state, task.Cell) && (!ledger.HasJobExited(task) || m.canRestartElsewhere(now, task, task.Cell)) {
-		_ = m.committer.CommitTasks(now, m.placer.Requeue(now, task, umbrav1.ReasonCode_REASON_CODE_CELL_LOST))
-	}
+	return now-quarantine.StartedAt >= wait
+}
+
+// mustAbandonResult reports whether the task gives up its result on cell for an instance that can start at once. A quarantine alone
+// is no reason: the cell must have a faulty disk, or have failed to send to several peers since.
+func (m *Monitor) mustAbandonResult(now int64, task *ledgerpb.Task, cell *ledgerpb.Cell) bool {
+	cannotSend := ledger.HasDiskFault(cell) || ledger.IsQuarantined(cell) && m.health.isFailing(now, seriesKey{cell.Name, activitySend})
+	return cannotSend && m.canRestartElsewhere(now, task, cell.Name)
 }
 
 // canRestartElsewhere reports whether a cell other than the named one could now start the task from its checkpoint, and finish it in time.

@@ -47,7 +47,7 @@ func (m *Manager) AddCheckpoint(transaction *ledgerpb.Transaction, task *ledgerp
 	reported *ledgerpb.Checkpoint, receipts []*ledgerpb.Receipt,
 ) *ledgerpb.Result {
 	old := m.state.Task(task.Id)
-	checkpoint, refusal := describeVersion(transaction.Time, task, reported)
+	checkpoint, refusal := describeVersion(transaction.Time, task, task.Epoch, reported)
 	if refusal != nil {
 		return refusal
 	}
@@ -66,10 +66,10 @@ func (m *Manager) AddCheckpoint(transaction *ledgerpb.Transaction, task *ledgerp
 	return nil
 }
 
-// describeVersion returns the record of a version that the task's instance has reported, or a refusal if it does not follow the task's last.
-func describeVersion(now int64, task *ledgerpb.Task, reported *ledgerpb.Checkpoint) (*ledgerpb.Checkpoint, *ledgerpb.Result) {
+// describeVersion returns the record of a version that the task's instance of epoch has reported, or a refusal if it does not follow the task's last.
+func describeVersion(now int64, task *ledgerpb.Task, epoch uint64, reported *ledgerpb.Checkpoint) (*ledgerpb.Checkpoint, *ledgerpb.Result) {
 	content, previous := reported.GetContent(), ledger.GetLastVersion(task)
-	if content.GetEpoch() != task.Epoch || ledger.CompareVersions(content, previous) <= 0 || !ledger.ListsNewOutputs(reported, task.Checkpoint) {
+	if content.GetEpoch() != epoch || ledger.CompareVersions(content, previous) <= 0 || !ledger.ListsNewOutputs(reported, task.Checkpoint) {
 		return nil, commit.Refuse(ledgerpb.Refusal_REFUSAL_CONFLICT,
 			"checkpoint epoch=%d sequence=%d output_count=%d does not follow epoch=%d sequence=%d output_count=%d",
 			content.GetEpoch(), content.GetSequence(), reported.GetOutputCount(), previous.GetEpoch(), previous.GetSequence(), task.Checkpoint.GetOutputCount())

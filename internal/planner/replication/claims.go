@@ -20,8 +20,8 @@ func (m *Manager) CanHoldPartnerCopy(now int64, task *ledgerpb.Task, cell *ledge
 	return canStore && !hasConflict && CanTakeCopy(now, cell) && !m.IsPenalized(now, cell.Name)
 }
 
-// AddClaimedPoint records a version that the instance of task, a new record, has saved out of contact, unless the task has it
-// already. report may be nil. It reports whether that version is now the task's resume point, and the named cell holds it.
+// AddClaimedPoint records a version that the last instance of task, a new record, has saved out of contact, unless the task has
+// it already. report may be nil. It reports whether that version is now the task's resume point, and the named cell holds it.
 func (m *Manager) AddClaimedPoint(transaction *ledgerpb.Transaction, task *ledgerpb.Task, report *ledgerpb.CheckpointReport, cellName string) bool {
 	point, resumePoint := report.GetCheckpoint(), ledger.GetResumePoint(task)
 	if ledger.CompareVersions(point.GetContent(), resumePoint.GetContent()) == 0 {
@@ -39,5 +39,6 @@ func (m *Manager) AddClaimedPoint(transaction *ledgerpb.Transaction, task *ledge
 	if !ledger.NeedsObject(task.Spec) {
 		return !ledger.HasData(point.Content) && m.AddCheckpoint(transaction, task, point, nil) == nil
 	}
-	return m.addPoint(transaction, task, report, []string{cellName}) == nil
+	epoch := point.Content.GetEpoch()
+	return ledger.IsEpochOfLastInstance(m.state.Task(task.Id), epoch) && m.addPoint(transaction, task, epoch, report, []string{cellName}) == nil
 }

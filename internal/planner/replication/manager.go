@@ -20,6 +20,8 @@ type Planner interface {
 	RepeatLostUpdates(now int64, old *ledgerpb.Task, changes LostChanges) error
 	// ReplacePartner takes the next step to replace the partner of the task with the given id, if that is unusable. It reports whether another step is due soon.
 	ReplacePartner(now int64, id uint64) (isPending bool)
+	// MayReturnWork reports whether the named cell may have unreported work of the fenced instance of task, which may be nil.
+	MayReturnWork(now int64, task *ledgerpb.Task, cellName string) bool
 	// FindConsumerID returns the id of the oldest blocked task that depends on the task with the given id, or 0.
 	FindConsumerID(id uint64) uint64
 	// CheckStorageQuota returns the refusal of an artifact of sizeBytes, or nil.

@@ -179,6 +179,7 @@ func (m *Manager) repeatCancellation(now int64, old *ledgerpb.Task, report *umbr
 // finishByNotice cancels or rejects task, a new record, as notice from findCancellation says.
 func finishByNotice(now int64, task *ledgerpb.Task, notice *ledgerpb.TaskNotice) {
 	if lost := notice.Rejection; lost != nil {
+		task.FencedInstance = nil
 		lifecycle.RejectTask(now, task, lifecycle.NewCause(lost.Reason, lost.Resource, lost.Requested, lost.Available)).Dependency = lost.Dependency
 	} else {
 		lifecycle.FinishTask(now, task, ledgerpb.Status_STATUS_CANCELLED)

@@ -25,18 +25,18 @@ const (
 // if the report asks for that or is a handoff that only its short chain has verified. It returns a refusal, or nil.
 func (m *Manager) SaveVersion(transaction *ledgerpb.Transaction, task *ledgerpb.Task, report *ledgerpb.CheckpointReport) *ledgerpb.Result {
 	if report.IsRecoveryPoint {
-		return m.addPoint(transaction, task, report, []string{task.Cell})
+		return m.addPoint(transaction, task, task.Epoch, report, []string{task.Cell})
 	}
 	refusal := m.AddCheckpoint(transaction, task, report.Checkpoint, report.Receipts)
 	if report.MoveAttempt == 0 || refusal.GetRefusal() != ledgerpb.Refusal_REFUSAL_INSUFFICIENT_COPIES {
 		return refusal
 	}
-	return m.addPoint(transaction, task, report, task.Move.Chain)
+	return m.addPoint(transaction, task, task.Epoch, report, task.Move.Chain)
 }
 
-// addPoint records the reported version as a recovery point, if each of requiredCells has verified it.
-func (m *Manager) addPoint(transaction *ledgerpb.Transaction, task *ledgerpb.Task, report *ledgerpb.CheckpointReport, requiredCells []string) *ledgerpb.Result {
-	point, refusal := describeVersion(transaction.Time, task, report.Checkpoint)
+// addPoint records the reported version of epoch as a recovery point, if each of requiredCells has verified it.
+func (m *Manager) addPoint(transaction *ledgerpb.Transaction, task *ledgerpb.Task, epoch uint64, report *ledgerpb.CheckpointReport, requiredCells []string) *ledgerpb.Result {
+	point, refusal := describeVersion(transaction.Time, task, epoch, report.Checkpoint)
 	if refusal != nil {
 		return refusal
 	}
@@ -213,8 +213,12 @@ func computeResetWait(now int64, task *ledgerpb.Task, fallback *ledgerpb.Checkpo
 	if slack <= 0 {
 		return maxResetWait
 	}
-	lostTime := (ledger.GetResumePoint(task).WorkDone - fallback.GetWorkDone()) / task.Spec.Power
-	return min(resetWaitFactor*lostTime, maxResetWait, slack/2)
+	return ComputeResetWait((ledger.GetResumePoint(task).WorkDone-fallback.GetWorkDone())/task.Spec.Power, slack)
+}
+
+// ComputeResetWait returns how long a task with slack waits for a silent cell that may have runTime of its work.
+func ComputeResetWait(runTime, slack int64) int64 {
+	return min(resetWaitFactor*runTime, maxResetWait, slack/2)
 }
 
 // recordPointCopy records that the replica of object, a mutable record, has verified or lost the reported point.

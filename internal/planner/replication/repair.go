@@ -211,8 +211,8 @@ func (m *Manager) PlanReplicas(now int64, object *ledgerpb.Object, task *ledgerp
 	ownCell := getOwnCell(task)
 	m.keepFormerHolders(now, object, task)
 	nameImpliedLogs(object)
-	// A collecting instance may have been issued before the disk with its result returned.
-	if own := ledger.FindReplica(object, ownCell); own != nil && ledger.IsCollecting(task) && !m.state.IsCurrent(own) {
+	// The cell may have registered another disk before the one with the job's result returned.
+	if own := ledger.FindReplica(object, ownCell); own != nil && ledger.HasJobExited(task) && !m.state.IsCurrent(own) {
 		m.DesignateReplica(object, m.state.Cell(ownCell).Record)
 	}
 	for _, replica := range object.Replicas {
@@ -222,7 +222,7 @@ func (m *Manager) PlanReplicas(now int64, object *ledgerpb.Object, task *ledgerp
 		}
 	}
 	object.Replicas = slices.DeleteFunc(slices.Clone(object.Replicas), func(replica *ledgerpb.Replica) bool {
-		isUseless := replica.Retiring && !mayHoldCopy(replica) && !m.isPointNeeded(object, task, replica) && !m.mayHaveUnreportedWork(task, replica)
+		isUseless := replica.Retiring && !mayHoldCopy(replica) && !m.isPointNeeded(object, task, replica) && !m.mayHaveUnreportedWork(now, task, replica)
 		return !isInUse(task, replica) && (!m.state.IsCurrent(replica) || isUseless)
 	})
 	ownCell = cmp.Or(ownCell, ledger.GetActiveOrigin(object))
@@ -231,7 +231,7 @@ func (m *Manager) PlanReplicas(now int64, object *ledgerpb.Object, task *ledgerp
 		m.choosePartner(now, object, task)
 		m.addGroundReplica(now, object)
 		m.addMissingReplicas(now, object, task, ownCell)
-		m.releaseSurplusReplicas(object, task, ownCell)
+		m.releaseSurplusReplicas(now, object, task, ownCell)
 	} else {
 		// A job may exit during its move, whose chain may be too short for its result.
 		m.addMissingReplicas(now, object, task, ownCell)
@@ -311,7 +311,7 @@ func listActiveReplicas(object *ledgerpb.Object, ownCell string) []string {
 
 // releaseSurplusReplicas removes each replica without which the others have,
 // or for an object without data could have, the required copies.
-func (m *Manager) releaseSurplusReplicas(object *ledgerpb.Object, task *ledgerpb.Task, ownCell string) {
+func (m *Manager) releaseSurplusReplicas(now int64, object *ledgerpb.Object, task *ledgerpb.Task, ownCell string) {
 	for _, replica := range slices.Clone(object.Replicas) {
 		others := slices.DeleteFunc(slices.Clone(object.Replicas), func(other *ledgerpb.Replica) bool {
 			return other == replica || other.Retiring
@@ -319,7 +319,7 @@ func (m *Manager) releaseSurplusReplicas(object *ledgerpb.Object, task *ledgerpb
 		isSurplus := m.areSufficientHolders(object, listActiveReplicas(&ledgerpb.Object{Replicas: others}, ownCell), task) &&
 			(!mayHoldCopy(replica) || m.hasRequiredConnectedCopies(object, others) && m.hasSpareCopy(object, replica))
 		isSurplus = isSurplus && (!replica.IsGround || ledger.IsLeavingService(m.state.Cell(replica.Cell).Record) || !m.lacksGroundReplica(object, others))
-		if replica.Cell != ownCell && isSurplus && !replica.IsPartner && !m.mayHaveUnreportedWork(task, replica) && !m.isPointNeeded(object, task, replica) {
+		if replica.Cell != ownCell && isSurplus && !replica.IsPartner && !m.mayHaveUnreportedWork(now, task, replica) && !m.isPointNeeded(object, task, replica) {
 			object.Replicas = slices.DeleteFunc(object.Replicas, func(other *ledgerpb.Replica) bool { return other == replica })
 		}
 	}
@@ -448,8 +448,8 @@ func isInUse(task *ledgerpb.Task, replica *ledgerpb.Replica) bool {
 
 // mayHaveUnreportedWork reports whether the replica's cell may have continued the job of task, which may be nil, without the
 // ledger. Such a replica may retire, but its release would void its receipts, and have the cell delete that work.
-func (m *Manager) mayHaveUnreportedWork(task *ledgerpb.Task, replica *ledgerpb.Replica) bool {
-	return replica.Cell == ledger.GetPartner(task)
+func (m *Manager) mayHaveUnreportedWork(now int64, task *ledgerpb.Task, replica *ledgerpb.Replica) bool {
+	return replica.Cell == ledger.GetPartner(task) || m.planner.MayReturnWork(now, task, replica.Cell)
 }
 
 func (m *Manager) commitObject(now int64, object *ledgerpb.Object) *ledgerpb.Result {

@@ -106,6 +106,12 @@ func PlanRestore(state *ledger.State, now int64, platforms []string) []*ledgerpb
 		for _, task := range tasks {
 			restored := restoreTask(state, lost, task)
 			restored.Epoch = max(restored.Epoch, policy.EpochFloor)
+			// The restore is a fence like any other, so the task may still collect the result of its last instance.
+			if restored.FencedInstance = lifecycle.DescribeFence(lost.start, task); restored.FencedInstance != nil && !ledger.IsBlocked(task) {
+				restored.FencedInstance.TaskEpoch = restored.Epoch
+			} else {
+				restored.FencedInstance = nil
+			}
 			transaction.Tasks = append(transaction.Tasks, restored)
 			if old := state.Object(task.Id); old != nil && ledger.IsStarted(task) && task.Spec.Exec != nil {
 				object := proto.CloneOf(old)

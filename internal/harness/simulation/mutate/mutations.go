@@ -26,12 +26,12 @@ func listMutations() []mutation {
 		{name: "required-labels", edits: []edit{{"ledger/requirements.go", "!isFound || value != requirement.Value", "isFound && value != requirement.Value"}}},
 		{name: "epoch-check", edits: []edit{
 			{"planner/commit/committer.go", " || task.Epoch != instance.Epoch || task.Cell != cellName {", " {"},
-			{"planner/replication/checkpoints.go", "content.GetEpoch() != task.Epoch || ", ""},
+			{"planner/replication/checkpoints.go", "content.GetEpoch() != epoch || ", ""},
 			{"ledger/task_invariants.go", " || content.GetEpoch() != old.Epoch)", ")"},
 			{"ledger/task_invariants.go", "if task.Epoch != expectedEpoch {", "if task.Epoch != expectedEpoch && !IsFinished(task) {"},
 		}},
 		{name: "verification-before-transfer", edits: []edit{
-			{"agent/core/commit.go", "case ledger.HasData(pending.content) && pending.replicas == nil:", "case ledger.HasData(pending.content) && pending.replicas == nil && pending.purpose != PurposeHandoff:"},
+			{"agent/core/commit.go", "case ledger.HasData(pending.content) && (pending.replicas == nil ||", "case ledger.HasData(pending.content) && pending.purpose != PurposeHandoff && (pending.replicas == nil ||"},
 			{"planner/replication/checkpoints.go", "m.state.IsCurrent(replica) && slices.ContainsFunc(receipts,", "len(receipts) == 0 || m.state.IsCurrent(replica) && slices.ContainsFunc(receipts,"},
 		}},
 		{name: "fsync", edits: []edit{
@@ -54,7 +54,7 @@ func listMutations() []mutation {
 			{"planner/gap_stages.go", "if ledger.IsStarted(task) && isListed && !isOvertaken {", "if !ledger.IsFinished(task) && !isOvertaken {"},
 			{"ledger/stages.go", " && other.Epoch == producer.Epoch", ""},
 		}},
-		{name: "partner-report", edits: []edit{{"planner/claims.go", "cellName == old.Cell && p.awaitsPartner(now, old)", "false && p.awaitsPartner(now, old)"}}},
+		{name: "partner-report", edits: []edit{{"planner/claims.go", "cellName == old.Cell && p.liveness.AwaitsReport(", "false && p.liveness.AwaitsReport("}}},
 		{name: "deadline-wake-up", edits: []edit{
 			{"planner/backlog.go", "p.setDeadlineTimer(w, p.backlog.planDeadlineTimer(w, task))", "p.setDeadlineTimer(w, Never)"},
 		}},

@@ -1,0 +1,111 @@
+package liveness
+
+import (
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/replication"
+)
+
+// A fence ends the right to commit, not the work. Until the cells of a fenced instance have reported or
+// timed out, they keep their replicas, and the task is not rejected for lack of time.
+
+// CompleteTransaction records the silence of the transaction's cells, and what its fences await. It
+// turns a rejection into a collecting instance if a cell that has not reported may have the task's result.
+func (m *Monitor) CompleteTransaction(transaction *ledgerpb.Transaction) {
+	now := transaction.Time
+	for _, cell := range transaction.Cells {
+		cell.IsSilentSinceGap = cell.Liveness != ledgerpb.Liveness_LIVENESS_CONNECTED && (cell.IsSilentSinceGap || cell.NextContactAt != 0)
+		if cell.Liveness != ledgerpb.Liveness_LIVENESS_LOST {
+			cell.LostAt = 0
+		} else if old := m.state.Cell(cell.Name); old != nil && old.Record.Liveness != cell.Liveness {
+			cell.LostAt = now
+		}
+	}
+	for _, task := range transaction.Tasks {
+		if task.Epoch == 0 || task.Status != ledgerpb.Status_STATUS_REJECTED && (task.FencedInstance == nil || task.Status != ledgerpb.Status_STATUS_PENDING) {
+			continue
+		}
+		old := m.state.Task(task.Id)
+		// A transaction that leaves a fenced instance without a record knows that its result is not to be collected.
+		isFenced := task.Epoch != old.GetEpoch()
+		if old == nil || task.FencedInstance == nil && (isFenced || !ledger.IsStarted(old)) || ledger.IsBlocked(old) {
+			continue
+		}
+		if isFenced && ledger.GetDispatch(old) != nil && !ledger.IsCollecting(old) {
+			task.FencedInstance = m.describeFence(now, task)
+		}
+		if task.Status == ledgerpb.Status_STATUS_REJECTED && task.Decision.Dependency == "" && !lifecycle.IsAwaitingApproval(old) {
+			m.awaitResult(now, old, task)
+		}
+	}
+}
+
+// describeFence returns the record for the epoch that follows the one in the ledger, or nil. task is a new record.
+// That of a dispatch names its partner, unless the job's cell has reported that it has not handed the job off.
+func (m *Monitor) describeFence(now int64, task *ledgerpb.Task) *ledgerpb.FencedInstance {
+	old := m.state.Task(task.Id)
+	if fenced := task.FencedInstance; fenced != nil && ledger.IsCollecting(old) && fenced.TaskEpoch > old.Epoch {
+		return ledger.CopyMessage(fenced)
+	}
+	fenced := lifecycle.DescribeFence(now, old)
+	if ledger.GetDispatch(old) == nil || ledger.IsCollecting(old) {
+		return fenced
+	}
+	partner := m.state.Cell(fenced.Partner)
+	if partner == nil || lifecycle.IsConnected(m.state, old.Cell) && m.HasReported(now, old.Cell) && partner.Record.Liveness != ledgerpb.Liveness_LIVENESS_LOST {
+		fenced.Partner, fenced.PartnerEpoch = "", 0
+	}
+	for _, name := range ledger.ListFencedCells(fenced) {
+		if cell := m.state.Cell(name); cell.Record.IsSilentSinceGap && m.isOverdue(now, cell) {
+			// Backfill may have run the job for as long as the task has existed.
+			resumePoint := ledger.GetResumePoint(task)
+			runTime := min((ledger.ComputeTotalWork(task)-resumePoint.GetWorkDone())/task.Spec.Power, now-task.SubmittedAt)
+			fenced.WaitUntil = now + replication.ComputeResetWait(runTime, lifecycle.ComputeRestartExpiry(task, resumePoint)-now)
+		}
+	}
+	return fenced
+}
+
+// MayReturnWork reports whether the named cell may have a point or a result of the task's fenced instance that it has not reported. task may be nil.
+func (m *Monitor) MayReturnWork(now int64, task *ledgerpb.Task, cellName string) bool {
+	fenced := ledger.ViewFenceFrom(ledger.GetFencedInstance(task), cellName)
+	if fenced == nil {
+		return false
+	}
+	cell := m.state.Cell(cellName)
+	return cell != nil && !m.HasReported(now, cellName) && !isGone(cell.Record) && (m.isLinkSuspected(now, cell) || m.mayBeInReset(now, cell, fenced))
+}
+
+// AwaitsFencedCell reports whether the waiting task must not start on cell yet, since that would discard what a cell of its fenced
+// instance is about to report. That cell is registering, or is on the platform of cell, which is just returning, or is lost since a gap.
+func (m *Monitor) AwaitsFencedCell(now int64, task *ledgerpb.Task, cell *ledger.Cell) bool {
+	fenced := ledger.GetFencedInstance(task)
+	if fenced == nil {
+		return false
+	}
+	for _, name := range ledger.ListFencedCells(fenced) {
+		holder := m.state.Cell(name)
+		if holder == nil {
+			continue
+		}
+		if now < fenced.WaitUntil && m.MayReturnWork(now, task, name) {
+			return true
+		}
+		isReturning := m.isResponsive(now, holder) && !m.HasReported(now, name) || holder.Record.Platform == cell.Record.Platform && m.isLinkSuspected(now, holder)
+		if isReturning && m.mayReturnResult(now, task, ledger.ViewFenceFrom(fenced, name)) && now+m.getCellTimeout() < lifecycle.ComputeExpiry(task) {
+			return true
+		}
+	}
+	return false
+}
+
+// isGone reports whether the cell is lost, and an operator has taken it out of service.
+func isGone(cell *ledgerpb.Cell) bool {
+	return ledger.IsLeavingService(cell) && cell.Liveness == ledgerpb.Liveness_LIVENESS_LOST
+}
+
+// mayBeInReset reports whether the cell of fenced has been lost for less than ResetTimeout, or not at all.
+func (m *Monitor) mayBeInReset(now int64, cell *ledger.Cell, fenced *ledgerpb.FencedInstance) bool {
+	return cell.Record.Liveness != ledgerpb.Liveness_LIVENESS_LOST || now < max(fenced.StoppedAt, cell.Record.LostAt)+ResetTimeout
+}
