@@ -231,9 +231,10 @@ func playOverload(t *testing.T) (wasOverloaded bool) {
 	latency, maxLatency := measureLatency(t, cluster), initialMaxLatency
 	for latency > maxLatency && time.Since(end) < recoveryTimeout {
 		// Until floodTimeout has passed, the flood itself loads the host, which must not raise maxLatency.
-		hasFloodEnded := time.Since(end) > floodTimeout
+		// With -faults.long the test has the host to itself, and nothing raises it.
+		followsHost := time.Since(end) > floodTimeout && !*longFlag
 		var controlLatency time.Duration
-		if latency, controlLatency = measureLatencies(t, cluster, controlCluster); hasFloodEnded {
+		if latency, controlLatency = measureLatencies(t, cluster, controlCluster); followsHost {
 			maxLatency = max(initialMaxLatency, 3*controlLatency)
 		}
 	}
