@@ -86,23 +86,53 @@ func TestSuspectedFailureWithoutTimeToRestartFails(t *testing.T) {
 
 func TestCopyFailuresNeedTwoWitnessesAndANeighbor(t *testing.T) {
 	for witnesses, expected := range map[[2]string]bool{{"p1-c1", "p1-c1"}: false, {"p0-c0", "p0-c1"}: false, {"p0-c0", "p1-c1"}: true} {
-		s := newTestShard(t, 2, 3)
-		for index := range 2 * liveness.MinSeriesLength {
-			reporter := witnesses[index%2]
-			// A pinned job has a replica on each platform, so the victim soon is one.
-			for attempt := 0; ledger.IsSchedulable(s.state.Cell("p1-c0").Record) && attempt < 20; attempt++ {
-				task := s.submit(fmt.Sprint("job", index, "-", attempt), 1, hour, 2*hour, onCell(reporter), onPlatform(getPlatformName(reporter)),
-					func(spec *pb.Spec) { spec.StateBytes = 10e6 })
-				failure := &pb.Report_ReplicaFailure{ReplicaFailure: &pb.ReplicaFailureReport{ObjectId: task.Id, FailedCell: "p1-c0"}}
-				if s.tryCommand(&pb.Command{Kind: &pb.Command_Report{Report: &pb.Report{Cell: reporter, Kind: failure}}}).Refusal == pb.Refusal_REFUSAL_NONE {
-					break
-				}
-			}
-			s.advance(second)
-			s.planner.replicas.BecomeLeader()
-		}
-		expectEqual(t, fmt.Sprint("quarantine with the witnesses ", witnesses), ledger.IsQuarantined(s.state.Cell("p1-c0").Record), expected)
+		expectEqual(t, fmt.Sprint("quarantine with the witnesses ", witnesses), isQuarantinedByFailedCopies(t, witnesses, false), expected)
 	}
+}
+
+func TestCopyFailuresOnCongestedLinkQuarantineNoCell(t *testing.T) {
+	expectEqual(t, "quarantine", isQuarantinedByFailedCopies(t, [2]string{"p0-c0", "p1-c1"}, true), false)
+}
+
+func TestCellMayReportItsRecoveredDiskAfterAGap(t *testing.T) {
+	for _, hasRecovered := range []bool{true, false} {
+		s := newTestShard(t, 3, 1)
+		s.submit("job", 100, hour, 2*hour, withSmallState, onPlatform("p0"))
+		reportDisk := func(fault string) {
+			s.execute(&pb.Command{Kind: &pb.Command_Report{Report: &pb.Report{Cell: "p0-c0", Kind: &pb.Report_Disk{Disk: &pb.DiskReport{Fault: fault}}}}})
+		}
+		s.advance(minute)
+		reportDisk("a sync blocks")
+		s.silentCells = map[string]bool{"p0-c0": true}
+		s.advance(minute)
+		s.silentCells = nil
+		s.advance(2 * second)
+		if hasRecovered {
+			reportDisk("")
+		}
+		s.advance(3 * second)
+		expectEqual(t, fmt.Sprint("whether the job runs with hasRecovered=", hasRecovered), ledger.IsStarted(s.tasks["job"]) && s.tasks["job"].Epoch == 1, hasRecovered)
+	}
+}
+
+// isQuarantinedByFailedCopies has the witnesses report in turn that their copies to p1-c0 have failed.
+func isQuarantinedByFailedCopies(t *testing.T, witnesses [2]string, isCongested bool) bool {
+	s := newTestShard(t, 2, 3)
+	for index := range 2 * liveness.MinSeriesLength {
+		reporter := witnesses[index%2]
+		// A pinned job has a replica on each platform, so the victim soon is one.
+		for attempt := 0; ledger.IsSchedulable(s.state.Cell("p1-c0").Record) && attempt < 20; attempt++ {
+			task := s.submit(fmt.Sprint("job", index, "-", attempt), 1, hour, 2*hour, onCell(reporter), onPlatform(getPlatformName(reporter)),
+				func(spec *pb.Spec) { spec.StateBytes = 10e6 })
+			failure := &pb.Report_ReplicaFailure{ReplicaFailure: &pb.ReplicaFailureReport{ObjectId: task.Id, FailedCell: "p1-c0", IsCongested: isCongested}}
+			if s.tryCommand(&pb.Command{Kind: &pb.Command_Report{Report: &pb.Report{Cell: reporter, Kind: failure}}}).Refusal == pb.Refusal_REFUSAL_NONE {
+				break
+			}
+		}
+		s.advance(second)
+		s.planner.replicas.BecomeLeader()
+	}
+	return ledger.IsQuarantined(s.state.Cell("p1-c0").Record)
 }
 
 func TestOutageThatCellsShareQuarantinesNone(t *testing.T) {

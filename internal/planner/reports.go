@@ -218,10 +218,10 @@ func (p *Planner) registerAgent(now int64, registration *ledgerpb.Registration) 
 	return p.liveness.RegisterAgent(now, registration)
 }
 
-// recordReplicaFailure replaces a replica that cannot store its object, and counts the failure against the cells.
+// recordReplicaFailure replaces a replica that cannot store its object, and counts the failure against the cells unless their link is congested.
 func (p *Planner) recordReplicaFailure(now int64, cellName string, report *ledgerpb.ReplicaFailureReport) *ledgerpb.Result {
 	result := p.replicas.ReplaceFailedReplica(now, cellName, report)
-	if result.Refusal != ledgerpb.Refusal_REFUSAL_CONFLICT {
+	if result.Refusal != ledgerpb.Refusal_REFUSAL_CONFLICT && !report.IsCongested {
 		p.liveness.RecordCopyFailure(now, cellName, report.FailedCell, report.ObjectId)
 	}
 	return result

@@ -55,8 +55,9 @@ type groundLink struct {
 func NewMonitor(state *ledger.State, committer *commit.Committer, placer lifecycle.Placer, replicas *replication.Manager) *Monitor {
 	return &Monitor{
 		state: state, committer: committer, placer: placer, replicas: replicas, silences: map[string]platformSilence{}, contacts: map[string]*contactHistory{},
-		health: cellHealth{series: map[seriesKey]failureSeries{}}, duplicates: duplicateAgents{refusals: map[string]refusalSpan{}},
-		links: map[string]groundLink{}, heartbeats: map[string]int64{}, cellLinks: map[string]cellLink{}, recoveries: map[string][]recovery{},
+		health:     cellHealth{series: map[seriesKey]failureSeries{}, disconnectedTimes: map[string]int64{}},
+		duplicates: duplicateAgents{refusals: map[string]refusalSpan{}},
+		links:      map[string]groundLink{}, heartbeats: map[string]int64{}, cellLinks: map[string]cellLink{}, recoveries: map[string][]recovery{},
 	}
 }
 

@@ -71,6 +71,8 @@ type cellHealth struct {
 	// The rest is local to one term of leadership. sharedFaultAt is the last time at which most cells were quarantined.
 	series        map[seriesKey]failureSeries
 	sharedFaultAt int64
+	// disconnectedTimes has, for a cell with a faulty disk, the last time at which it was not connected.
+	disconnectedTimes map[string]int64
 }
 
 // observeCell observes the record of the named cell, which is nil after a deletion.
@@ -85,6 +87,7 @@ func (h *cellHealth) observeCell(name string, cell *ledgerpb.Cell) {
 		h.quarantinedCells.Insert(name)
 	} else {
 		h.quarantinedCells.Delete(name)
+		delete(h.disconnectedTimes, name)
 	}
 }
 
@@ -251,7 +254,13 @@ func (m *Monitor) checkQuarantine(now int64, cell *ledger.Cell) {
 	if !m.isMinority(m.health.quarantinedCells.Len()) {
 		m.health.sharedFaultAt = now
 	}
-	if cell.Record.Liveness != ledgerpb.Liveness_LIVENESS_CONNECTED || now < m.health.sharedFaultAt+sharedRecoveryTime {
+	if cell.Record.Liveness != ledgerpb.Liveness_LIVENESS_CONNECTED {
+		m.health.disconnectedTimes[cell.Name] = now
+		return
+	}
+	// The disk may have recovered while the cell could not report.
+	reportedBy := max(m.health.disconnectedTimes[cell.Name], m.leaderSince) + m.getUnreachableTimeout(cell)
+	if now < max(reportedBy, m.health.sharedFaultAt+sharedRecoveryTime) {
 		return
 	}
 	for task := range m.state.RereadTasks(cell.Tasks()) {

@@ -211,8 +211,8 @@ func (m *Manager) PlanReplicas(now int64, object *ledgerpb.Object, task *ledgerp
 	ownCell := getOwnCell(task)
 	m.keepFormerHolders(now, object, task)
 	nameImpliedLogs(object)
-	// The cell may have registered another disk before the one with the job's result returned.
-	if own := ledger.FindReplica(object, ownCell); own != nil && ledger.HasJobExited(task) && !m.state.IsCurrent(own) {
+	// The cell may have registered another disk before the one with the instance returned.
+	if own := ledger.FindReplica(object, ownCell); own != nil && !m.state.IsCurrent(own) {
 		m.DesignateReplica(object, m.state.Cell(ownCell).Record)
 	}
 	for _, replica := range object.Replicas {
@@ -416,7 +416,9 @@ func (m *Manager) ReplaceFailedReplica(now int64, cellName string, report *ledge
 	// A cell on a silent platform may not know yet that it is a replica.
 	if report.FailedCell != "" && !m.FindPlatformOf(report.FailedCell).isSilent() {
 		m.PenalizeCell(now, report.FailedCell)
-		m.recordLinkFailure(now, cellName, report.FailedCell)
+		if !report.IsCongested {
+			m.recordLinkFailure(now, cellName, report.FailedCell)
+		}
 	}
 	var failedCells []string
 	for _, replica := range old.Replicas {
