@@ -4323,7 +4323,9 @@ type Agent struct {
 	// Nil for a cell without devices.
 	Devices *Devices `protobuf:"bytes,521,opt,name=devices,proto3" json:"devices,omitempty"`
 	// The cell is on the ground. It stores copies, and runs no job.
-	IsGround      bool `protobuf:"varint,400,opt,name=is_ground,json=isGround,proto3" json:"is_ground,omitempty"`
+	IsGround bool `protobuf:"varint,400,opt,name=is_ground,json=isGround,proto3" json:"is_ground,omitempty"`
+	// Only a report sets it.
+	Spool         *Spool `protobuf:"bytes,700,opt,name=spool,proto3" json:"spool,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4463,6 +4465,67 @@ func (x *Agent) GetIsGround() bool {
 	return false
 }
 
+func (x *Agent) GetSpool() *Spool {
+	if x != nil {
+		return x.Spool
+	}
+	return nil
+}
+
+// Spool describes the files that were ingested on a cell, and are not artifacts yet.
+type Spool struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	FileCount uint64                 `protobuf:"varint,1,opt,name=file_count,json=fileCount,proto3" json:"file_count,omitempty"`
+	// They were counted after the cell's last drain command or the start of its maintenance.
+	FollowsDrain  bool `protobuf:"varint,2,opt,name=follows_drain,json=followsDrain,proto3" json:"follows_drain,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Spool) Reset() {
+	*x = Spool{}
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Spool) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Spool) ProtoMessage() {}
+
+func (x *Spool) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Spool.ProtoReflect.Descriptor instead.
+func (*Spool) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *Spool) GetFileCount() uint64 {
+	if x != nil {
+		return x.FileCount
+	}
+	return 0
+}
+
+func (x *Spool) GetFollowsDrain() bool {
+	if x != nil {
+		return x.FollowsDrain
+	}
+	return false
+}
+
 // Telemetry is the last publication for a cell, without its forecast.
 type Telemetry struct {
 	state                   protoimpl.MessageState `protogen:"open.v1"`
@@ -4508,7 +4571,7 @@ type Telemetry struct {
 
 func (x *Telemetry) Reset() {
 	*x = Telemetry{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[34]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4520,7 +4583,7 @@ func (x *Telemetry) String() string {
 func (*Telemetry) ProtoMessage() {}
 
 func (x *Telemetry) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[34]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4533,7 +4596,7 @@ func (x *Telemetry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Telemetry.ProtoReflect.Descriptor instead.
 func (*Telemetry) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{34}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Telemetry) GetPublisherIncarnation() uint64 {
@@ -4715,7 +4778,7 @@ type FormerPublisher struct {
 
 func (x *FormerPublisher) Reset() {
 	*x = FormerPublisher{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[35]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4727,7 +4790,7 @@ func (x *FormerPublisher) String() string {
 func (*FormerPublisher) ProtoMessage() {}
 
 func (x *FormerPublisher) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[35]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4740,7 +4803,7 @@ func (x *FormerPublisher) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerPublisher.ProtoReflect.Descriptor instead.
 func (*FormerPublisher) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{35}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FormerPublisher) GetName() string {
@@ -4774,7 +4837,7 @@ type PublisherCeiling struct {
 
 func (x *PublisherCeiling) Reset() {
 	*x = PublisherCeiling{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[36]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4786,7 +4849,7 @@ func (x *PublisherCeiling) String() string {
 func (*PublisherCeiling) ProtoMessage() {}
 
 func (x *PublisherCeiling) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[36]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4799,7 +4862,7 @@ func (x *PublisherCeiling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublisherCeiling.ProtoReflect.Descriptor instead.
 func (*PublisherCeiling) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{36}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PublisherCeiling) GetPublisherIncarnation() uint64 {
@@ -4870,7 +4933,7 @@ type LimitStep struct {
 
 func (x *LimitStep) Reset() {
 	*x = LimitStep{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[37]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4882,7 +4945,7 @@ func (x *LimitStep) String() string {
 func (*LimitStep) ProtoMessage() {}
 
 func (x *LimitStep) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[37]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4895,7 +4958,7 @@ func (x *LimitStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitStep.ProtoReflect.Descriptor instead.
 func (*LimitStep) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{37}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *LimitStep) GetStart() int64 {
@@ -4954,7 +5017,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[38]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4966,7 +5029,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[38]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4979,7 +5042,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{38}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Policy) GetApprovalThreshold() int64 {
@@ -5102,7 +5165,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[39]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5114,7 +5177,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[39]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5127,7 +5190,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{39}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Expiry) GetTaskCutoff() int64 {
@@ -5172,7 +5235,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[40]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5184,7 +5247,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[40]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5197,7 +5260,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{40}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Setting) GetKey() string {
@@ -5235,7 +5298,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[41]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5247,7 +5310,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[41]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5260,7 +5323,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{41}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *AuditRecord) GetActor() string {
@@ -5722,7 +5785,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"detectedAt\";\n" +
 	"\x11MaintenanceWindow\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x03R\x03end\"\xc3\x04\n" +
+	"\x03end\x18\x02 \x01(\x03R\x03end\"\xef\x04\n" +
 	"\x05Agent\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x12\x17\n" +
@@ -5739,7 +5802,12 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\roverhead_heat\x18\xdd\x01 \x01(\x03R\foverheadHeat\x12,\n" +
 	"\x06labels\x18\x88\x04 \x03(\v2\x13.umbra.ledger.LabelR\x06labels\x120\n" +
 	"\adevices\x18\x89\x04 \x01(\v2\x15.umbra.ledger.DevicesR\adevices\x12\x1c\n" +
-	"\tis_ground\x18\x90\x03 \x01(\bR\bisGroundJ\x04\b<\x10=J\x04\bZ\x10[J\x04\bd\x10eJ\x04\bn\x10o\"\x8b\b\n" +
+	"\tis_ground\x18\x90\x03 \x01(\bR\bisGround\x12*\n" +
+	"\x05spool\x18\xbc\x05 \x01(\v2\x13.umbra.ledger.SpoolR\x05spoolJ\x04\b<\x10=J\x04\bZ\x10[J\x04\bd\x10eJ\x04\bn\x10o\"K\n" +
+	"\x05Spool\x12\x1d\n" +
+	"\n" +
+	"file_count\x18\x01 \x01(\x04R\tfileCount\x12#\n" +
+	"\rfollows_drain\x18\x02 \x01(\bR\ffollowsDrain\"\x8b\b\n" +
 	"\tTelemetry\x123\n" +
 	"\x15publisher_incarnation\x18\x01 \x01(\x04R\x14publisherIncarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1f\n" +
@@ -5869,7 +5937,7 @@ func file_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(PipelineState)(0),        // 0: umbra.ledger.PipelineState
 	(InputForm)(0),            // 1: umbra.ledger.InputForm
@@ -5910,67 +5978,68 @@ var file_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(*DuplicateAgent)(nil),    // 36: umbra.ledger.DuplicateAgent
 	(*MaintenanceWindow)(nil), // 37: umbra.ledger.MaintenanceWindow
 	(*Agent)(nil),             // 38: umbra.ledger.Agent
-	(*Telemetry)(nil),         // 39: umbra.ledger.Telemetry
-	(*FormerPublisher)(nil),   // 40: umbra.ledger.FormerPublisher
-	(*PublisherCeiling)(nil),  // 41: umbra.ledger.PublisherCeiling
-	(*LimitStep)(nil),         // 42: umbra.ledger.LimitStep
-	(*Policy)(nil),            // 43: umbra.ledger.Policy
-	(*Expiry)(nil),            // 44: umbra.ledger.Expiry
-	(*Setting)(nil),           // 45: umbra.ledger.Setting
-	(*AuditRecord)(nil),       // 46: umbra.ledger.AuditRecord
-	nil,                       // 47: umbra.ledger.Spec.LabelsEntry
-	(*Quota)(nil),             // 48: umbra.ledger.Quota
-	(v1.Priority)(0),          // 49: umbra.v1.Priority
-	(*v1.ExecJob)(nil),        // 50: umbra.v1.ExecJob
-	(*SyntheticUsage)(nil),    // 51: umbra.ledger.SyntheticUsage
-	(v1.CheckpointMode)(0),    // 52: umbra.v1.CheckpointMode
-	(*v1.ArrayElement)(nil),   // 53: umbra.v1.ArrayElement
-	(*Label)(nil),             // 54: umbra.ledger.Label
-	(*DeviceRequest)(nil),     // 55: umbra.ledger.DeviceRequest
-	(*Segment)(nil),           // 56: umbra.ledger.Segment
-	(*FencedInstance)(nil),    // 57: umbra.ledger.FencedInstance
-	(*Dispatch)(nil),          // 58: umbra.ledger.Dispatch
-	(*Prediction)(nil),        // 59: umbra.ledger.Prediction
-	(Phase)(0),                // 60: umbra.ledger.Phase
-	(*Eviction)(nil),          // 61: umbra.ledger.Eviction
-	(Rank)(0),                 // 62: umbra.ledger.Rank
-	(*Lease)(nil),             // 63: umbra.ledger.Lease
-	(v1.Outcome)(0),           // 64: umbra.v1.Outcome
-	(v1.ReasonCode)(0),        // 65: umbra.v1.ReasonCode
-	(v1.Resource)(0),          // 66: umbra.v1.Resource
-	(v1.ChangeKind)(0),        // 67: umbra.v1.ChangeKind
-	(*v1.Output)(nil),         // 68: umbra.v1.Output
-	(*Ancestry)(nil),          // 69: umbra.ledger.Ancestry
-	(*Devices)(nil),           // 70: umbra.ledger.Devices
+	(*Spool)(nil),             // 39: umbra.ledger.Spool
+	(*Telemetry)(nil),         // 40: umbra.ledger.Telemetry
+	(*FormerPublisher)(nil),   // 41: umbra.ledger.FormerPublisher
+	(*PublisherCeiling)(nil),  // 42: umbra.ledger.PublisherCeiling
+	(*LimitStep)(nil),         // 43: umbra.ledger.LimitStep
+	(*Policy)(nil),            // 44: umbra.ledger.Policy
+	(*Expiry)(nil),            // 45: umbra.ledger.Expiry
+	(*Setting)(nil),           // 46: umbra.ledger.Setting
+	(*AuditRecord)(nil),       // 47: umbra.ledger.AuditRecord
+	nil,                       // 48: umbra.ledger.Spec.LabelsEntry
+	(*Quota)(nil),             // 49: umbra.ledger.Quota
+	(v1.Priority)(0),          // 50: umbra.v1.Priority
+	(*v1.ExecJob)(nil),        // 51: umbra.v1.ExecJob
+	(*SyntheticUsage)(nil),    // 52: umbra.ledger.SyntheticUsage
+	(v1.CheckpointMode)(0),    // 53: umbra.v1.CheckpointMode
+	(*v1.ArrayElement)(nil),   // 54: umbra.v1.ArrayElement
+	(*Label)(nil),             // 55: umbra.ledger.Label
+	(*DeviceRequest)(nil),     // 56: umbra.ledger.DeviceRequest
+	(*Segment)(nil),           // 57: umbra.ledger.Segment
+	(*FencedInstance)(nil),    // 58: umbra.ledger.FencedInstance
+	(*Dispatch)(nil),          // 59: umbra.ledger.Dispatch
+	(*Prediction)(nil),        // 60: umbra.ledger.Prediction
+	(Phase)(0),                // 61: umbra.ledger.Phase
+	(*Eviction)(nil),          // 62: umbra.ledger.Eviction
+	(Rank)(0),                 // 63: umbra.ledger.Rank
+	(*Lease)(nil),             // 64: umbra.ledger.Lease
+	(v1.Outcome)(0),           // 65: umbra.v1.Outcome
+	(v1.ReasonCode)(0),        // 66: umbra.v1.ReasonCode
+	(v1.Resource)(0),          // 67: umbra.v1.Resource
+	(v1.ChangeKind)(0),        // 68: umbra.v1.ChangeKind
+	(*v1.Output)(nil),         // 69: umbra.v1.Output
+	(*Ancestry)(nil),          // 70: umbra.ledger.Ancestry
+	(*Devices)(nil),           // 71: umbra.ledger.Devices
 }
 var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	20, // 0: umbra.ledger.Transaction.tasks:type_name -> umbra.ledger.Task
 	34, // 1: umbra.ledger.Transaction.cells:type_name -> umbra.ledger.Cell
 	31, // 2: umbra.ledger.Transaction.objects:type_name -> umbra.ledger.Object
-	48, // 3: umbra.ledger.Transaction.quotas:type_name -> umbra.ledger.Quota
-	45, // 4: umbra.ledger.Transaction.settings:type_name -> umbra.ledger.Setting
-	43, // 5: umbra.ledger.Transaction.policy:type_name -> umbra.ledger.Policy
-	46, // 6: umbra.ledger.Transaction.audit:type_name -> umbra.ledger.AuditRecord
+	49, // 3: umbra.ledger.Transaction.quotas:type_name -> umbra.ledger.Quota
+	46, // 4: umbra.ledger.Transaction.settings:type_name -> umbra.ledger.Setting
+	44, // 5: umbra.ledger.Transaction.policy:type_name -> umbra.ledger.Policy
+	47, // 6: umbra.ledger.Transaction.audit:type_name -> umbra.ledger.AuditRecord
 	20, // 7: umbra.ledger.Transaction.requeued_task:type_name -> umbra.ledger.Task
 	26, // 8: umbra.ledger.Transaction.requeued_decision:type_name -> umbra.ledger.Decision
 	13, // 9: umbra.ledger.Transaction.spec_updates:type_name -> umbra.ledger.SpecUpdate
-	49, // 10: umbra.ledger.Spec.priority:type_name -> umbra.v1.Priority
-	47, // 11: umbra.ledger.Spec.labels:type_name -> umbra.ledger.Spec.LabelsEntry
+	50, // 10: umbra.ledger.Spec.priority:type_name -> umbra.v1.Priority
+	48, // 11: umbra.ledger.Spec.labels:type_name -> umbra.ledger.Spec.LabelsEntry
 	16, // 12: umbra.ledger.Spec.inputs:type_name -> umbra.ledger.Input
-	50, // 13: umbra.ledger.Spec.exec:type_name -> umbra.v1.ExecJob
-	51, // 14: umbra.ledger.Spec.synthetic_usage:type_name -> umbra.ledger.SyntheticUsage
-	52, // 15: umbra.ledger.Spec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
+	51, // 13: umbra.ledger.Spec.exec:type_name -> umbra.v1.ExecJob
+	52, // 14: umbra.ledger.Spec.synthetic_usage:type_name -> umbra.ledger.SyntheticUsage
+	53, // 15: umbra.ledger.Spec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
 	15, // 16: umbra.ledger.Spec.sealed_env:type_name -> umbra.ledger.Ciphertext
 	9,  // 17: umbra.ledger.Spec.pipeline:type_name -> umbra.ledger.Pipeline
-	53, // 18: umbra.ledger.Spec.array:type_name -> umbra.v1.ArrayElement
+	54, // 18: umbra.ledger.Spec.array:type_name -> umbra.v1.ArrayElement
 	12, // 19: umbra.ledger.Spec.original:type_name -> umbra.ledger.Amendment
-	54, // 20: umbra.ledger.Spec.requirements:type_name -> umbra.ledger.Label
-	55, // 21: umbra.ledger.Spec.resources:type_name -> umbra.ledger.DeviceRequest
+	55, // 20: umbra.ledger.Spec.requirements:type_name -> umbra.ledger.Label
+	56, // 21: umbra.ledger.Spec.resources:type_name -> umbra.ledger.DeviceRequest
 	7,  // 22: umbra.ledger.Spec.retry:type_name -> umbra.ledger.RetryPolicy
 	10, // 23: umbra.ledger.Pipeline.tolerance:type_name -> umbra.ledger.FailureTolerance
 	11, // 24: umbra.ledger.FailureTolerance.omitted_inputs:type_name -> umbra.ledger.OmittedInput
 	16, // 25: umbra.ledger.OmittedInput.input:type_name -> umbra.ledger.Input
-	49, // 26: umbra.ledger.Amendment.priority:type_name -> umbra.v1.Priority
+	50, // 26: umbra.ledger.Amendment.priority:type_name -> umbra.v1.Priority
 	8,  // 27: umbra.ledger.Amendment.size:type_name -> umbra.ledger.JobSize
 	12, // 28: umbra.ledger.SpecUpdate.amendment:type_name -> umbra.ledger.Amendment
 	12, // 29: umbra.ledger.SpecUpdate.original:type_name -> umbra.ledger.Amendment
@@ -5978,68 +6047,69 @@ var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	6,  // 31: umbra.ledger.Task.spec:type_name -> umbra.ledger.Spec
 	2,  // 32: umbra.ledger.Task.status:type_name -> umbra.ledger.Status
 	26, // 33: umbra.ledger.Task.decision:type_name -> umbra.ledger.Decision
-	56, // 34: umbra.ledger.Task.reservation:type_name -> umbra.ledger.Segment
+	57, // 34: umbra.ledger.Task.reservation:type_name -> umbra.ledger.Segment
 	29, // 35: umbra.ledger.Task.checkpoint:type_name -> umbra.ledger.Checkpoint
 	30, // 36: umbra.ledger.Task.move:type_name -> umbra.ledger.Move
 	25, // 37: umbra.ledger.Task.restart:type_name -> umbra.ledger.Restart
 	22, // 38: umbra.ledger.Task.engine_fault:type_name -> umbra.ledger.EngineFault
 	21, // 39: umbra.ledger.Task.recovery:type_name -> umbra.ledger.Recovery
-	57, // 40: umbra.ledger.Task.fenced_instance:type_name -> umbra.ledger.FencedInstance
-	58, // 41: umbra.ledger.Task.dispatch:type_name -> umbra.ledger.Dispatch
+	58, // 40: umbra.ledger.Task.fenced_instance:type_name -> umbra.ledger.FencedInstance
+	59, // 41: umbra.ledger.Task.dispatch:type_name -> umbra.ledger.Dispatch
 	17, // 42: umbra.ledger.Task.usage:type_name -> umbra.ledger.Usage
-	59, // 43: umbra.ledger.Task.prediction:type_name -> umbra.ledger.Prediction
+	60, // 43: umbra.ledger.Task.prediction:type_name -> umbra.ledger.Prediction
 	19, // 44: umbra.ledger.Task.verdict:type_name -> umbra.ledger.Verdict
 	0,  // 45: umbra.ledger.Task.pipeline_state:type_name -> umbra.ledger.PipelineState
 	18, // 46: umbra.ledger.Task.ownership:type_name -> umbra.ledger.Ownership
 	26, // 47: umbra.ledger.Task.legacy_pending_stop:type_name -> umbra.ledger.Decision
-	60, // 48: umbra.ledger.Task.phase:type_name -> umbra.ledger.Phase
-	61, // 49: umbra.ledger.Task.eviction:type_name -> umbra.ledger.Eviction
-	62, // 50: umbra.ledger.Task.rank:type_name -> umbra.ledger.Rank
-	63, // 51: umbra.ledger.Task.lease:type_name -> umbra.ledger.Lease
+	61, // 48: umbra.ledger.Task.phase:type_name -> umbra.ledger.Phase
+	62, // 49: umbra.ledger.Task.eviction:type_name -> umbra.ledger.Eviction
+	63, // 50: umbra.ledger.Task.rank:type_name -> umbra.ledger.Rank
+	64, // 51: umbra.ledger.Task.lease:type_name -> umbra.ledger.Lease
 	29, // 52: umbra.ledger.Recovery.points:type_name -> umbra.ledger.Checkpoint
 	28, // 53: umbra.ledger.Recovery.last_version:type_name -> umbra.ledger.Content
-	64, // 54: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
-	65, // 55: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
-	66, // 56: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
+	65, // 54: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
+	66, // 55: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
+	67, // 56: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
 	27, // 57: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
 	19, // 58: umbra.ledger.Decision.verdict:type_name -> umbra.ledger.Verdict
-	67, // 59: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
+	68, // 59: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
 	23, // 60: umbra.ledger.Content.image:type_name -> umbra.ledger.Image
 	28, // 61: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
-	68, // 62: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
-	69, // 63: umbra.ledger.Checkpoint.ancestry:type_name -> umbra.ledger.Ancestry
-	56, // 64: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
-	65, // 65: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
+	69, // 62: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
+	70, // 63: umbra.ledger.Checkpoint.ancestry:type_name -> umbra.ledger.Ancestry
+	57, // 64: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
+	66, // 65: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
 	28, // 66: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
 	33, // 67: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
 	32, // 68: umbra.ledger.Object.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
-	54, // 69: umbra.ledger.Object.labels:type_name -> umbra.ledger.Label
+	55, // 69: umbra.ledger.Object.labels:type_name -> umbra.ledger.Label
 	28, // 70: umbra.ledger.Replica.point:type_name -> umbra.ledger.Content
 	28, // 71: umbra.ledger.Replica.fetching_point:type_name -> umbra.ledger.Content
 	28, // 72: umbra.ledger.Replica.fetching_result:type_name -> umbra.ledger.Content
 	38, // 73: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
 	4,  // 74: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
-	39, // 75: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
-	42, // 76: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
+	40, // 75: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
+	43, // 76: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
 	3,  // 77: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
 	35, // 78: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
 	36, // 79: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
 	37, // 80: umbra.ledger.Cell.maintenance_windows:type_name -> umbra.ledger.MaintenanceWindow
 	38, // 81: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
 	24, // 82: umbra.ledger.Agent.engine:type_name -> umbra.ledger.Engine
-	54, // 83: umbra.ledger.Agent.labels:type_name -> umbra.ledger.Label
-	70, // 84: umbra.ledger.Agent.devices:type_name -> umbra.ledger.Devices
-	40, // 85: umbra.ledger.Telemetry.former_publishers:type_name -> umbra.ledger.FormerPublisher
-	41, // 86: umbra.ledger.Telemetry.own_ceiling:type_name -> umbra.ledger.PublisherCeiling
-	42, // 87: umbra.ledger.Telemetry.contradicted_forecast:type_name -> umbra.ledger.LimitStep
-	42, // 88: umbra.ledger.Telemetry.lowest_past_step:type_name -> umbra.ledger.LimitStep
-	41, // 89: umbra.ledger.FormerPublisher.ceiling:type_name -> umbra.ledger.PublisherCeiling
-	48, // 90: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
-	91, // [91:91] is the sub-list for method output_type
-	91, // [91:91] is the sub-list for method input_type
-	91, // [91:91] is the sub-list for extension type_name
-	91, // [91:91] is the sub-list for extension extendee
-	0,  // [0:91] is the sub-list for field type_name
+	55, // 83: umbra.ledger.Agent.labels:type_name -> umbra.ledger.Label
+	71, // 84: umbra.ledger.Agent.devices:type_name -> umbra.ledger.Devices
+	39, // 85: umbra.ledger.Agent.spool:type_name -> umbra.ledger.Spool
+	41, // 86: umbra.ledger.Telemetry.former_publishers:type_name -> umbra.ledger.FormerPublisher
+	42, // 87: umbra.ledger.Telemetry.own_ceiling:type_name -> umbra.ledger.PublisherCeiling
+	43, // 88: umbra.ledger.Telemetry.contradicted_forecast:type_name -> umbra.ledger.LimitStep
+	43, // 89: umbra.ledger.Telemetry.lowest_past_step:type_name -> umbra.ledger.LimitStep
+	42, // 90: umbra.ledger.FormerPublisher.ceiling:type_name -> umbra.ledger.PublisherCeiling
+	49, // 91: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
+	92, // [92:92] is the sub-list for method output_type
+	92, // [92:92] is the sub-list for method input_type
+	92, // [92:92] is the sub-list for extension type_name
+	92, // [92:92] is the sub-list for extension extendee
+	0,  // [0:92] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_ledger_proto_init() }
@@ -6055,14 +6125,14 @@ func file_ledger_ledgerpb_ledger_proto_init() {
 	file_ledger_ledgerpb_quota_proto_init()
 	file_ledger_ledgerpb_usage_proto_init()
 	file_ledger_ledgerpb_ledger_proto_msgTypes[15].OneofWrappers = []any{}
-	file_ledger_ledgerpb_ledger_proto_msgTypes[38].OneofWrappers = []any{}
+	file_ledger_ledgerpb_ledger_proto_msgTypes[39].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_ledger_proto_rawDesc), len(file_ledger_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   43,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

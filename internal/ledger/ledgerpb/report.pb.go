@@ -344,6 +344,7 @@ type Report struct {
 	//	*Report_ReplicaFailure
 	//	*Report_Inventory
 	//	*Report_Sensor
+	//	*Report_Spool
 	//	*Report_Disk
 	//	*Report_Unpacking
 	//	*Report_StateSize
@@ -473,6 +474,15 @@ func (x *Report) GetSensor() *SensorReport {
 	if x != nil {
 		if x, ok := x.Kind.(*Report_Sensor); ok {
 			return x.Sensor
+		}
+	}
+	return nil
+}
+
+func (x *Report) GetSpool() *Spool {
+	if x != nil {
+		if x, ok := x.Kind.(*Report_Spool); ok {
+			return x.Spool
 		}
 	}
 	return nil
@@ -631,6 +641,10 @@ type Report_Sensor struct {
 	Sensor *SensorReport `protobuf:"bytes,9,opt,name=sensor,proto3,oneof"`
 }
 
+type Report_Spool struct {
+	Spool *Spool `protobuf:"bytes,700,opt,name=spool,proto3,oneof"`
+}
+
 type Report_Disk struct {
 	Disk *DiskReport `protobuf:"bytes,40,opt,name=disk,proto3,oneof"`
 }
@@ -698,6 +712,8 @@ func (*Report_ReplicaFailure) isReport_Kind() {}
 func (*Report_Inventory) isReport_Kind() {}
 
 func (*Report_Sensor) isReport_Kind() {}
+
+func (*Report_Spool) isReport_Kind() {}
 
 func (*Report_Disk) isReport_Kind() {}
 
@@ -2824,7 +2840,7 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x06points\x18\x04 \x03(\v2\x1e.umbra.ledger.CheckpointReportR\x06points\"9\n" +
 	"\bInstance\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xa2\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xd0\n" +
 	"\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12:\n" +
@@ -2837,7 +2853,8 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x04copy\x18\x06 \x01(\v2\x18.umbra.ledger.CopyReportH\x00R\x04copy\x12M\n" +
 	"\x0freplica_failure\x18\a \x01(\v2\".umbra.ledger.ReplicaFailureReportH\x00R\x0ereplicaFailure\x12=\n" +
 	"\tinventory\x18\b \x01(\v2\x1d.umbra.ledger.InventoryReportH\x00R\tinventory\x124\n" +
-	"\x06sensor\x18\t \x01(\v2\x1a.umbra.ledger.SensorReportH\x00R\x06sensor\x12.\n" +
+	"\x06sensor\x18\t \x01(\v2\x1a.umbra.ledger.SensorReportH\x00R\x06sensor\x12,\n" +
+	"\x05spool\x18\xbc\x05 \x01(\v2\x13.umbra.ledger.SpoolH\x00R\x05spool\x12.\n" +
 	"\x04disk\x18( \x01(\v2\x18.umbra.ledger.DiskReportH\x00R\x04disk\x12>\n" +
 	"\tunpacking\x18\x96\x01 \x01(\v2\x1d.umbra.ledger.UnpackingReportH\x00R\tunpacking\x12?\n" +
 	"\n" +
@@ -3076,18 +3093,19 @@ var file_ledger_ledgerpb_report_proto_goTypes = []any{
 	(*ListedVersion)(nil),        // 32: umbra.ledger.ListedVersion
 	(*DrawReport)(nil),           // 33: umbra.ledger.DrawReport
 	(*Agent)(nil),                // 34: umbra.ledger.Agent
-	(*MissingResultReport)(nil),  // 35: umbra.ledger.MissingResultReport
-	(*Task)(nil),                 // 36: umbra.ledger.Task
-	(*Checkpoint)(nil),           // 37: umbra.ledger.Checkpoint
-	(*Usage)(nil),                // 38: umbra.ledger.Usage
-	(*EngineFault)(nil),          // 39: umbra.ledger.EngineFault
-	(*LimitStep)(nil),            // 40: umbra.ledger.LimitStep
-	(*Cell)(nil),                 // 41: umbra.ledger.Cell
-	(*UnsavedLogs)(nil),          // 42: umbra.ledger.UnsavedLogs
-	(*Amendment)(nil),            // 43: umbra.ledger.Amendment
-	(*Content)(nil),              // 44: umbra.ledger.Content
-	(*Decision)(nil),             // 45: umbra.ledger.Decision
-	(*Replica)(nil),              // 46: umbra.ledger.Replica
+	(*Spool)(nil),                // 35: umbra.ledger.Spool
+	(*MissingResultReport)(nil),  // 36: umbra.ledger.MissingResultReport
+	(*Task)(nil),                 // 37: umbra.ledger.Task
+	(*Checkpoint)(nil),           // 38: umbra.ledger.Checkpoint
+	(*Usage)(nil),                // 39: umbra.ledger.Usage
+	(*EngineFault)(nil),          // 40: umbra.ledger.EngineFault
+	(*LimitStep)(nil),            // 41: umbra.ledger.LimitStep
+	(*Cell)(nil),                 // 42: umbra.ledger.Cell
+	(*UnsavedLogs)(nil),          // 43: umbra.ledger.UnsavedLogs
+	(*Amendment)(nil),            // 44: umbra.ledger.Amendment
+	(*Content)(nil),              // 45: umbra.ledger.Content
+	(*Decision)(nil),             // 46: umbra.ledger.Decision
+	(*Replica)(nil),              // 47: umbra.ledger.Replica
 }
 var file_ledger_ledgerpb_report_proto_depIdxs = []int32{
 	34, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
@@ -3106,72 +3124,73 @@ var file_ledger_ledgerpb_report_proto_depIdxs = []int32{
 	24, // 13: umbra.ledger.Report.replica_failure:type_name -> umbra.ledger.ReplicaFailureReport
 	25, // 14: umbra.ledger.Report.inventory:type_name -> umbra.ledger.InventoryReport
 	16, // 15: umbra.ledger.Report.sensor:type_name -> umbra.ledger.SensorReport
-	12, // 16: umbra.ledger.Report.disk:type_name -> umbra.ledger.DiskReport
-	13, // 17: umbra.ledger.Report.unpacking:type_name -> umbra.ledger.UnpackingReport
-	14, // 18: umbra.ledger.Report.state_size:type_name -> umbra.ledger.StateSizeReport
-	33, // 19: umbra.ledger.Report.draw:type_name -> umbra.ledger.DrawReport
-	15, // 20: umbra.ledger.Report.overhead:type_name -> umbra.ledger.OverheadReport
-	11, // 21: umbra.ledger.Report.restore_wait:type_name -> umbra.ledger.RestoreWaitReport
-	10, // 22: umbra.ledger.Report.preparation:type_name -> umbra.ledger.PreparationReport
-	21, // 23: umbra.ledger.Report.move_progress:type_name -> umbra.ledger.MoveProgressReport
-	8,  // 24: umbra.ledger.Report.job_end:type_name -> umbra.ledger.JobEndReport
-	35, // 25: umbra.ledger.Report.missing_result:type_name -> umbra.ledger.MissingResultReport
-	9,  // 26: umbra.ledger.Report.stop:type_name -> umbra.ledger.StopReport
-	6,  // 27: umbra.ledger.Report.claim:type_name -> umbra.ledger.ClaimReport
-	2,  // 28: umbra.ledger.Report.contact:type_name -> umbra.ledger.ContactReport
-	3,  // 29: umbra.ledger.Claim.dispatched:type_name -> umbra.ledger.Instance
-	19, // 30: umbra.ledger.Claim.resume_point:type_name -> umbra.ledger.CheckpointReport
-	5,  // 31: umbra.ledger.ClaimReport.claim:type_name -> umbra.ledger.Claim
-	19, // 32: umbra.ledger.ClaimReport.last_point:type_name -> umbra.ledger.CheckpointReport
-	36, // 33: umbra.ledger.HandoffOffer.task:type_name -> umbra.ledger.Task
-	19, // 34: umbra.ledger.HandoffOffer.resume_point:type_name -> umbra.ledger.CheckpointReport
-	20, // 35: umbra.ledger.HandoffOffer.exit:type_name -> umbra.ledger.ExitReport
-	3,  // 36: umbra.ledger.JobEndReport.instance:type_name -> umbra.ledger.Instance
-	3,  // 37: umbra.ledger.StopReport.instance:type_name -> umbra.ledger.Instance
-	3,  // 38: umbra.ledger.PreparationReport.instance:type_name -> umbra.ledger.Instance
-	3,  // 39: umbra.ledger.RestoreWaitReport.instance:type_name -> umbra.ledger.Instance
-	3,  // 40: umbra.ledger.UnpackingReport.instance:type_name -> umbra.ledger.Instance
-	3,  // 41: umbra.ledger.StateSizeReport.instance:type_name -> umbra.ledger.Instance
-	3,  // 42: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
-	3,  // 43: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
-	37, // 44: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
-	18, // 45: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
-	38, // 46: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
-	3,  // 47: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
-	37, // 48: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
-	18, // 49: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
-	39, // 50: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
-	38, // 51: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
-	19, // 52: umbra.ledger.ExitReport.point:type_name -> umbra.ledger.CheckpointReport
-	5,  // 53: umbra.ledger.ExitReport.claim:type_name -> umbra.ledger.Claim
-	19, // 54: umbra.ledger.ExitReport.last_point:type_name -> umbra.ledger.CheckpointReport
-	3,  // 55: umbra.ledger.MoveProgressReport.instance:type_name -> umbra.ledger.Instance
-	3,  // 56: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
-	29, // 57: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
-	40, // 58: umbra.ledger.InventoryReport.sensed_limit:type_name -> umbra.ledger.LimitStep
-	27, // 59: umbra.ledger.InventoryReport.notices:type_name -> umbra.ledger.TaskNotice
-	41, // 60: umbra.ledger.InventoryReport.previous_record:type_name -> umbra.ledger.Cell
-	26, // 61: umbra.ledger.InventoryReport.discarded_instances:type_name -> umbra.ledger.DiscardedInstance
-	42, // 62: umbra.ledger.DiscardedInstance.logs:type_name -> umbra.ledger.UnsavedLogs
-	43, // 63: umbra.ledger.TaskNotice.amendment:type_name -> umbra.ledger.Amendment
-	29, // 64: umbra.ledger.TaskNotice.requeue:type_name -> umbra.ledger.StoredVersion
-	44, // 65: umbra.ledger.TaskNotice.last_version:type_name -> umbra.ledger.Content
-	43, // 66: umbra.ledger.TaskNotice.final_amendment:type_name -> umbra.ledger.Amendment
-	45, // 67: umbra.ledger.TaskNotice.rejection:type_name -> umbra.ledger.Decision
-	27, // 68: umbra.ledger.TaskNotices.notices:type_name -> umbra.ledger.TaskNotice
-	37, // 69: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	30, // 70: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
-	32, // 71: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
-	42, // 72: umbra.ledger.ListedVersions.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
-	37, // 73: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	30, // 74: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
-	46, // 75: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
-	3,  // 76: umbra.ledger.DrawReport.instance:type_name -> umbra.ledger.Instance
-	77, // [77:77] is the sub-list for method output_type
-	77, // [77:77] is the sub-list for method input_type
-	77, // [77:77] is the sub-list for extension type_name
-	77, // [77:77] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	35, // 16: umbra.ledger.Report.spool:type_name -> umbra.ledger.Spool
+	12, // 17: umbra.ledger.Report.disk:type_name -> umbra.ledger.DiskReport
+	13, // 18: umbra.ledger.Report.unpacking:type_name -> umbra.ledger.UnpackingReport
+	14, // 19: umbra.ledger.Report.state_size:type_name -> umbra.ledger.StateSizeReport
+	33, // 20: umbra.ledger.Report.draw:type_name -> umbra.ledger.DrawReport
+	15, // 21: umbra.ledger.Report.overhead:type_name -> umbra.ledger.OverheadReport
+	11, // 22: umbra.ledger.Report.restore_wait:type_name -> umbra.ledger.RestoreWaitReport
+	10, // 23: umbra.ledger.Report.preparation:type_name -> umbra.ledger.PreparationReport
+	21, // 24: umbra.ledger.Report.move_progress:type_name -> umbra.ledger.MoveProgressReport
+	8,  // 25: umbra.ledger.Report.job_end:type_name -> umbra.ledger.JobEndReport
+	36, // 26: umbra.ledger.Report.missing_result:type_name -> umbra.ledger.MissingResultReport
+	9,  // 27: umbra.ledger.Report.stop:type_name -> umbra.ledger.StopReport
+	6,  // 28: umbra.ledger.Report.claim:type_name -> umbra.ledger.ClaimReport
+	2,  // 29: umbra.ledger.Report.contact:type_name -> umbra.ledger.ContactReport
+	3,  // 30: umbra.ledger.Claim.dispatched:type_name -> umbra.ledger.Instance
+	19, // 31: umbra.ledger.Claim.resume_point:type_name -> umbra.ledger.CheckpointReport
+	5,  // 32: umbra.ledger.ClaimReport.claim:type_name -> umbra.ledger.Claim
+	19, // 33: umbra.ledger.ClaimReport.last_point:type_name -> umbra.ledger.CheckpointReport
+	37, // 34: umbra.ledger.HandoffOffer.task:type_name -> umbra.ledger.Task
+	19, // 35: umbra.ledger.HandoffOffer.resume_point:type_name -> umbra.ledger.CheckpointReport
+	20, // 36: umbra.ledger.HandoffOffer.exit:type_name -> umbra.ledger.ExitReport
+	3,  // 37: umbra.ledger.JobEndReport.instance:type_name -> umbra.ledger.Instance
+	3,  // 38: umbra.ledger.StopReport.instance:type_name -> umbra.ledger.Instance
+	3,  // 39: umbra.ledger.PreparationReport.instance:type_name -> umbra.ledger.Instance
+	3,  // 40: umbra.ledger.RestoreWaitReport.instance:type_name -> umbra.ledger.Instance
+	3,  // 41: umbra.ledger.UnpackingReport.instance:type_name -> umbra.ledger.Instance
+	3,  // 42: umbra.ledger.StateSizeReport.instance:type_name -> umbra.ledger.Instance
+	3,  // 43: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
+	3,  // 44: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
+	38, // 45: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
+	18, // 46: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
+	39, // 47: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
+	3,  // 48: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
+	38, // 49: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
+	18, // 50: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
+	40, // 51: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
+	39, // 52: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
+	19, // 53: umbra.ledger.ExitReport.point:type_name -> umbra.ledger.CheckpointReport
+	5,  // 54: umbra.ledger.ExitReport.claim:type_name -> umbra.ledger.Claim
+	19, // 55: umbra.ledger.ExitReport.last_point:type_name -> umbra.ledger.CheckpointReport
+	3,  // 56: umbra.ledger.MoveProgressReport.instance:type_name -> umbra.ledger.Instance
+	3,  // 57: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
+	29, // 58: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
+	41, // 59: umbra.ledger.InventoryReport.sensed_limit:type_name -> umbra.ledger.LimitStep
+	27, // 60: umbra.ledger.InventoryReport.notices:type_name -> umbra.ledger.TaskNotice
+	42, // 61: umbra.ledger.InventoryReport.previous_record:type_name -> umbra.ledger.Cell
+	26, // 62: umbra.ledger.InventoryReport.discarded_instances:type_name -> umbra.ledger.DiscardedInstance
+	43, // 63: umbra.ledger.DiscardedInstance.logs:type_name -> umbra.ledger.UnsavedLogs
+	44, // 64: umbra.ledger.TaskNotice.amendment:type_name -> umbra.ledger.Amendment
+	29, // 65: umbra.ledger.TaskNotice.requeue:type_name -> umbra.ledger.StoredVersion
+	45, // 66: umbra.ledger.TaskNotice.last_version:type_name -> umbra.ledger.Content
+	44, // 67: umbra.ledger.TaskNotice.final_amendment:type_name -> umbra.ledger.Amendment
+	46, // 68: umbra.ledger.TaskNotice.rejection:type_name -> umbra.ledger.Decision
+	27, // 69: umbra.ledger.TaskNotices.notices:type_name -> umbra.ledger.TaskNotice
+	38, // 70: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	30, // 71: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
+	32, // 72: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
+	43, // 73: umbra.ledger.ListedVersions.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
+	38, // 74: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	30, // 75: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
+	47, // 76: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
+	3,  // 77: umbra.ledger.DrawReport.instance:type_name -> umbra.ledger.Instance
+	78, // [78:78] is the sub-list for method output_type
+	78, // [78:78] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_report_proto_init() }
@@ -3190,6 +3209,7 @@ func file_ledger_ledgerpb_report_proto_init() {
 		(*Report_ReplicaFailure)(nil),
 		(*Report_Inventory)(nil),
 		(*Report_Sensor)(nil),
+		(*Report_Spool)(nil),
 		(*Report_Disk)(nil),
 		(*Report_Unpacking)(nil),
 		(*Report_StateSize)(nil),
