@@ -1,8 +1,16 @@
 package server
 
 import (
+	"crypto/tls"
+	"crypto/x509"
 	"os"
 	"testing"
+	"time"
+
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
@@ -54,6 +62,17 @@ func TestRareCallReturnsOnlyOnceItIsArchived(t *testing.T) {
 		return getError(c.operator.Fleet.DrainCell(ctx, &umbrav1.DrainCellRequest{Cell: "p1-c0"}))
 	})
 
+	// No cell has an agent, so the task is rejected at each deadline.
+	requestID, spec := c.listRequestIDs(1, 1)[0], newTestSpec(10, "p1")
+	spec.Duration, spec.Deadline = durationpb.New(time.Millisecond), timestamppb.New(time.Now().Add(time.Second))
+	require.Value(c.tenant.Submit(ctx, requestID, spec))
+	waitForState(t, c.tenant, requestID, umbrav1.TaskState_TASK_STATE_REJECTED)
+	c.requireArchived(archiver.Directory, 1, func() error {
+		waitForState(t, c.tenant, requestID, umbrav1.TaskState_TASK_STATE_REJECTED)
+		changes := &umbrav1.TaskChanges{Deadline: timestamppb.New(time.Now().Add(20 * time.Second))}
+		return getError(c.tenant.Tasks.RequeueTask(ctx, &umbrav1.RequeueTaskRequest{RequestId: requestID, Changes: changes}))
+	})
+
 	file := require.Value(backup.Open(archiver.Directory))
 	defer file.Close()
 	if _, hasPlatform := file.Directory().Platforms["p7"]; !hasPlatform || file.Directory().RevokedNodes["agent/stolen"] == 0 {
@@ -96,5 +115,9 @@ func TestCallsThatAwaitTheArchive(t *testing.T) {
 		if actual := awaitsArchive(t.Context(), method); actual != expected {
 			t.Errorf("awaitsArchive(%s) = %t, expected %t", method, actual, expected)
 		}
+	}
+	nodeCtx := peer.NewContext(t.Context(), &peer.Peer{AuthInfo: credentials.TLSInfo{State: tls.ConnectionState{PeerCertificates: []*x509.Certificate{{}}}}})
+	if !awaitsArchive(nodeCtx, umbrav1.ArtifactService_UploadArtifact_FullMethodName) {
+		t.Error("the upload of an agent does not await the archive")
 	}
 }
