@@ -11,13 +11,16 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc/codes"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
 	"github.com/kobalt-orbital/umbra/internal/server/backup"
+	"github.com/kobalt-orbital/umbra/internal/shard"
 )
 
 // newArchiver returns an archiver whose configuration stays as it is now.
@@ -201,4 +204,30 @@ func TestRestartedArchiverReplacesADamagedEarlierSegment(t *testing.T) {
 	c.startArchiver(archiver)
 
 	c.submitAndWaitForArchive(archiver.Directory, 0, 3)
+}
+
+func TestArchiverBeginsANewGenerationForARecreatedCluster(t *testing.T) {
+	t.Parallel()
+	c, archiver, stopArchiver := startArchivedCluster(t, 1, provision.Options{})
+	if refusal := c.registerWithLedger(0, nil); refusal != nil {
+		t.Fatalf("refusal = %v, expected none", refusal)
+	}
+	c.submitAndWaitForArchive(archiver.Directory, 0, 2)
+	stopArchiver()
+	c.destroyServer("s0")
+	require.NoError(t, shard.Bootstrap(vfs.Default, directory.JoinShardPath(c.nodes["s0"].config.DataDirectory, 0), []string{"s0"}))
+	c.startServer("s0")
+	c.publishCells("p0")
+	// The new ledger overtakes the archive's sequence.
+	const taskCount = 100
+	for _, requestID := range c.listRequestIDs(0, taskCount-1) {
+		require.Value(c.tenant.Submit(t.Context(), requestID, newTestSpec(10)))
+	}
+
+	c.startArchiver(archiver)
+
+	c.submitAndWaitForArchive(archiver.Directory, 0, taskCount)
+	if summaries := require.Value(backup.Verify(filepath.Join(archiver.Directory, "00000001.generation"))); summaries[0].UnfinishedTaskCount != 2 {
+		t.Errorf("the first generation has %d tasks, expected 2", summaries[0].UnfinishedTaskCount)
+	}
 }

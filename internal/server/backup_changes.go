@@ -42,7 +42,10 @@ func (s *backupService) ReadChanges(ctx context.Context, request *umbrav1.ReadCh
 	if err != nil {
 		return nil, err
 	}
-	response := &umbrav1.ReadChangesResponse{Batches: result.FeedBatches, Sequence: result.FeedSequence, Awaited: result.IsArchiveAwaited}
+	if request.LedgerId != 0 && request.LedgerId != result.LedgerId {
+		return nil, status.Errorf(codes.OutOfRange, "ledger_id is %d, and shard %d has %d", request.LedgerId, request.Shard, result.LedgerId)
+	}
+	response := &umbrav1.ReadChangesResponse{LedgerId: result.LedgerId, Batches: result.FeedBatches, Sequence: result.FeedSequence, Awaited: result.IsArchiveAwaited}
 	if request.After == nil {
 		response.Sequence = result.Sequence
 	}

@@ -58,6 +58,9 @@ func (c *Core) queryState(query *shardpb.Query, page store.Page, result *shardpb
 		result.CellClasses = c.planner.ListCellClasses()
 		result.HasSchedulableCell = pressure.MaxCellPower > 0
 		result.ExpiryCutoff = state.ComputeRetention(result.Time).ComputeCutoffs().Output
+	case *shardpb.Query_FeedAfter:
+		result.LedgerId = state.GetLedgerID()
+		return false
 	case *shardpb.Query_Task:
 		task := state.FindTask(kind.Task.GetTenant(), kind.Task.GetRequestId())
 		if task == nil {

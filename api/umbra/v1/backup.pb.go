@@ -112,6 +112,8 @@ type ReadChangesRequest struct {
 	DirectoryRevision uint64 `protobuf:"varint,3,opt,name=directory_revision,json=directoryRevision,proto3" json:"directory_revision,omitempty"`
 	// The last complete_until that the caller has stored durably. The server reports it as a metric, and if it is set, rare calls wait until `after` includes their commits.
 	ArchivedUntil *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=archived_until,json=archivedUntil,proto3" json:"archived_until,omitempty"`
+	// That of the previous response.
+	LedgerId      int64 `protobuf:"varint,5,opt,name=ledger_id,json=ledgerId,proto3" json:"ledger_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -174,6 +176,13 @@ func (x *ReadChangesRequest) GetArchivedUntil() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *ReadChangesRequest) GetLedgerId() int64 {
+	if x != nil {
+		return x.LedgerId
+	}
+	return 0
+}
+
 type ReadChangesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Opaque log entries.
@@ -184,7 +193,9 @@ type ReadChangesResponse struct {
 	// Every commit before this time is in this response or an earlier one. Unset if more batches are ready.
 	CompleteUntil *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=complete_until,json=completeUntil,proto3" json:"complete_until,omitempty"`
 	// Calls are waiting for the archive, so the caller should ask again soon.
-	Awaited       bool `protobuf:"varint,5,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	Awaited bool `protobuf:"varint,5,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	// Tells the shard from that of a cluster which was created again with the same keys. 0 without `after`, or before the shard's first agent.
+	LedgerId      int64 `protobuf:"varint,6,opt,name=ledger_id,json=ledgerId,proto3" json:"ledger_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -252,6 +263,13 @@ func (x *ReadChangesResponse) GetAwaited() bool {
 		return x.Awaited
 	}
 	return false
+}
+
+func (x *ReadChangesResponse) GetLedgerId() int64 {
+	if x != nil {
+		return x.LedgerId
+	}
+	return 0
 }
 
 type GetRestoreRequest struct {
@@ -629,19 +647,21 @@ const file_umbra_v1_backup_proto_rawDesc = "" +
 	"\x15umbra/v1/backup.proto\x12\bumbra.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x15\n" +
 	"\x13CreateBackupRequest\"*\n" +
 	"\x14CreateBackupResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\xc1\x01\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\xde\x01\n" +
 	"\x12ReadChangesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x19\n" +
 	"\x05after\x18\x02 \x01(\x04H\x00R\x05after\x88\x01\x01\x12-\n" +
 	"\x12directory_revision\x18\x03 \x01(\x04R\x11directoryRevision\x12A\n" +
-	"\x0earchived_until\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\rarchivedUntilB\b\n" +
-	"\x06_after\"\xc6\x01\n" +
+	"\x0earchived_until\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\rarchivedUntil\x12\x1b\n" +
+	"\tledger_id\x18\x05 \x01(\x03R\bledgerIdB\b\n" +
+	"\x06_after\"\xe3\x01\n" +
 	"\x13ReadChangesResponse\x12\x18\n" +
 	"\abatches\x18\x01 \x03(\fR\abatches\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1c\n" +
 	"\tdirectory\x18\x03 \x01(\fR\tdirectory\x12A\n" +
 	"\x0ecomplete_until\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\rcompleteUntil\x12\x18\n" +
-	"\aawaited\x18\x05 \x01(\bR\aawaited\"\x13\n" +
+	"\aawaited\x18\x05 \x01(\bR\aawaited\x12\x1b\n" +
+	"\tledger_id\x18\x06 \x01(\x03R\bledgerId\"\x13\n" +
 	"\x11GetRestoreRequest\"G\n" +
 	"\x12GetRestoreResponse\x121\n" +
 	"\areports\x18\x01 \x03(\v2\x17.umbra.v1.RestoreReportR\areports\",\n" +

@@ -33,7 +33,7 @@ const (
 type BackupServiceClient interface {
 	// CreateBackup streams a backup file while the cluster serves.
 	CreateBackup(ctx context.Context, in *CreateBackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CreateBackupResponse], error)
-	// ReadChanges returns a shard's next commits, for an archive. It fails with OUT_OF_RANGE if the shard has discarded them, or was restored.
+	// ReadChanges returns a shard's next commits, for an archive. It fails with OUT_OF_RANGE if the shard has discarded them, was restored, or has another ledger_id.
 	ReadChanges(ctx context.Context, in *ReadChangesRequest, opts ...grpc.CallOption) (*ReadChangesResponse, error)
 	// GetRestore reports on the last restore.
 	GetRestore(ctx context.Context, in *GetRestoreRequest, opts ...grpc.CallOption) (*GetRestoreResponse, error)
@@ -106,7 +106,7 @@ func (c *backupServiceClient) FinishRestore(ctx context.Context, in *FinishResto
 type BackupServiceServer interface {
 	// CreateBackup streams a backup file while the cluster serves.
 	CreateBackup(*CreateBackupRequest, grpc.ServerStreamingServer[CreateBackupResponse]) error
-	// ReadChanges returns a shard's next commits, for an archive. It fails with OUT_OF_RANGE if the shard has discarded them, or was restored.
+	// ReadChanges returns a shard's next commits, for an archive. It fails with OUT_OF_RANGE if the shard has discarded them, was restored, or has another ledger_id.
 	ReadChanges(context.Context, *ReadChangesRequest) (*ReadChangesResponse, error)
 	// GetRestore reports on the last restore.
 	GetRestore(context.Context, *GetRestoreRequest) (*GetRestoreResponse, error)

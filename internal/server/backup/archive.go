@@ -134,7 +134,7 @@ func advanceEnd(end, record *backuppb.SegmentRecord) {
 		for len(end.Shards) <= int(changes.Shard) {
 			end.Shards = append(end.Shards, &backuppb.ShardChanges{Shard: uint32(len(end.Shards))})
 		}
-		end.Shards[changes.Shard].Sequence = changes.Sequence
+		end.Shards[changes.Shard].Sequence, end.Shards[changes.Shard].LedgerId = changes.Sequence, changes.LedgerId
 	}
 }
 

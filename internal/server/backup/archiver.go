@@ -197,7 +197,8 @@ func (a Archiver) createGeneration(ctx context.Context) (*generationWriter, erro
 func (a Archiver) followShard(ctx context.Context, writer *generationWriter, shardID uint32) error {
 	reader, request := &shardReader{source: a.source, shardID: shardID}, &umbrav1.ReadChangesRequest{}
 	for ctx.Err() == nil {
-		request.After, request.DirectoryRevision = new(writer.getSequence(shardID)), writer.getDirectory().Revision
+		sequence, ledgerID := writer.getPosition(shardID)
+		request.After, request.LedgerId, request.DirectoryRevision = &sequence, ledgerID, writer.getDirectory().Revision
 		record, response, err := reader.readChanges(ctx, request)
 		if err == nil && (len(response.Batches) > 0 || record.Directory != nil) {
 			err = writer.appendRecord(record)

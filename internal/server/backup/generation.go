@@ -70,14 +70,14 @@ func (w *generationWriter) getDirectory() directory.Directory {
 	return directory.Directory{Directory: w.end.Directory}
 }
 
-// getSequence returns the last archived sequence of a shard, which is 0 for a new one.
-func (w *generationWriter) getSequence(shardID uint32) uint64 {
+// getPosition returns the last archived sequence of a shard and the id of its ledger, which are 0 for a new one.
+func (w *generationWriter) getPosition(shardID uint32) (sequence uint64, ledgerID int64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if int(shardID) >= len(w.end.Shards) {
-		return 0
+		return 0, 0
 	}
-	return w.end.Shards[shardID].Sequence
+	return w.end.Shards[shardID].Sequence, w.end.Shards[shardID].LedgerId
 }
 
 // measureFiles returns the total size of the generation's files with extension.

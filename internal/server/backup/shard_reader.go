@@ -68,7 +68,7 @@ func (r *shardReader) readChanges(ctx context.Context, request *umbrav1.ReadChan
 			return nil, nil, err
 		}
 	}
-	record := &backuppb.SegmentRecord{Shards: []*backuppb.ShardChanges{{Shard: r.shardID, Batches: response.Batches, Sequence: response.Sequence}}}
+	record := &backuppb.SegmentRecord{Shards: []*backuppb.ShardChanges{{Shard: r.shardID, Batches: response.Batches, Sequence: response.Sequence, LedgerId: response.LedgerId}}}
 	if sent.GetRevision() > request.DirectoryRevision {
 		record.Directory = sent.Directory
 	}

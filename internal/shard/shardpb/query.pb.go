@@ -752,8 +752,10 @@ type QueryResult struct {
 	// For a query that confirms or awaits the archive: the highest confirmation that this leader has had, and whether a call has just waited.
 	ArchivedSequence uint64 `protobuf:"varint,600,opt,name=archived_sequence,json=archivedSequence,proto3" json:"archived_sequence,omitempty"`
 	IsArchiveAwaited bool   `protobuf:"varint,601,opt,name=is_archive_awaited,json=isArchiveAwaited,proto3" json:"is_archive_awaited,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set with feed_sequence; see ledger.State.GetLedgerID.
+	LedgerId      int64 `protobuf:"varint,602,opt,name=ledger_id,json=ledgerId,proto3" json:"ledger_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QueryResult) Reset() {
@@ -987,6 +989,13 @@ func (x *QueryResult) GetIsArchiveAwaited() bool {
 		return x.IsArchiveAwaited
 	}
 	return false
+}
+
+func (x *QueryResult) GetLedgerId() int64 {
+	if x != nil {
+		return x.LedgerId
+	}
+	return 0
 }
 
 // CellSummary is a cell's record with the totals that other records imply.
@@ -1412,7 +1421,7 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"9\n" +
 	"\vArtifactKey\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\x87\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xa5\n" +
 	"\n" +
 	"\vQueryResult\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
@@ -1445,7 +1454,8 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\tgap_start\x18\x89\x04 \x01(\x03R\bgapStart\x12\x18\n" +
 	"\agap_end\x18\x8a\x04 \x01(\x03R\x06gapEnd\x12,\n" +
 	"\x11archived_sequence\x18\xd8\x04 \x01(\x04R\x10archivedSequence\x12-\n" +
-	"\x12is_archive_awaited\x18\xd9\x04 \x01(\bR\x10isArchiveAwaitedJ\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0fJ\x04\bz\x10~\"\xb3\x04\n" +
+	"\x12is_archive_awaited\x18\xd9\x04 \x01(\bR\x10isArchiveAwaited\x12\x1c\n" +
+	"\tledger_id\x18\xda\x04 \x01(\x03R\bledgerIdJ\x04\b\r\x10\x0eJ\x04\b\x0e\x10\x0fJ\x04\bz\x10~\"\xb3\x04\n" +
 	"\vCellSummary\x12*\n" +
 	"\x06record\x18\x01 \x01(\v2\x12.umbra.ledger.CellR\x06record\x125\n" +
 	"\btimeline\x18\x02 \x03(\v2\x19.umbra.shard.TimelineStepR\btimeline\x12\x1b\n" +

@@ -784,6 +784,13 @@ func (m *QueryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LedgerId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LedgerId))
+		i--
+		dAtA[i] = 0x25
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.IsArchiveAwaited {
 		i--
 		if m.IsArchiveAwaited {
@@ -2115,6 +2122,9 @@ func (m *QueryResult) SizeVT() (n int) {
 	}
 	if m.IsArchiveAwaited {
 		n += 3
+	}
+	if m.LedgerId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LedgerId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4526,6 +4536,25 @@ func (m *QueryResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsArchiveAwaited = bool(v != 0)
+		case 602:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LedgerId", wireType)
+			}
+			m.LedgerId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LedgerId |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

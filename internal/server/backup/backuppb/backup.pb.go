@@ -259,7 +259,9 @@ type ShardChanges struct {
 	// Encoded umbra.store.Batch messages, without a gap after those of the earlier records.
 	Batches [][]byte `protobuf:"bytes,2,rep,name=batches,proto3" json:"batches,omitempty"`
 	// The archive has the shard's transactions up to this one.
-	Sequence      uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The ReadChangesResponse.ledger_id, or 0.
+	LedgerId      int64 `protobuf:"varint,4,opt,name=ledger_id,json=ledgerId,proto3" json:"ledger_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -315,6 +317,13 @@ func (x *ShardChanges) GetSequence() uint64 {
 	return 0
 }
 
+func (x *ShardChanges) GetLedgerId() int64 {
+	if x != nil {
+		return x.LedgerId
+	}
+	return 0
+}
+
 var File_server_backup_backuppb_backup_proto protoreflect.FileDescriptor
 
 const file_server_backup_backuppb_backup_proto_rawDesc = "" +
@@ -335,11 +344,12 @@ const file_server_backup_backuppb_backup_proto_rawDesc = "" +
 	"\rSegmentRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x128\n" +
 	"\tdirectory\x18\x02 \x01(\v2\x1a.umbra.directory.DirectoryR\tdirectory\x122\n" +
-	"\x06shards\x18\x03 \x03(\v2\x1a.umbra.backup.ShardChangesR\x06shards\"Z\n" +
+	"\x06shards\x18\x03 \x03(\v2\x1a.umbra.backup.ShardChangesR\x06shards\"w\n" +
 	"\fShardChanges\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\abatches\x18\x02 \x03(\fR\abatches\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence2j\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x1b\n" +
+	"\tledger_id\x18\x04 \x01(\x03R\bledgerId2j\n" +
 	"\x0fSnapshotService\x12W\n" +
 	"\fReadSnapshot\x12!.umbra.backup.ReadSnapshotRequest\x1a\".umbra.backup.ReadSnapshotResponse0\x01BAZ?github.com/kobalt-orbital/umbra/internal/server/backup/backuppbb\x06proto3"
 
