@@ -14,6 +14,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
+	"github.com/kobalt-orbital/umbra/internal/agent/inputs"
 	"github.com/kobalt-orbital/umbra/internal/checkpoint"
 	"github.com/kobalt-orbital/umbra/internal/driver"
 	"github.com/kobalt-orbital/umbra/internal/fault"
@@ -70,6 +71,19 @@ func (w *workspace) planVersion(operation *core.Operation, hasFailed bool) versi
 	return present
 }
 
+// verifyInputs follows the pause or the exit of a program, and precedes every record of what it has computed.
+func (w *workspace) verifyInputs(ctx context.Context, purpose core.Purpose) error {
+	switch {
+	case w.job.Task.Spec.Exec == nil, purpose == core.PurposePrecopy: // No job resumes from a pre-copy.
+		return nil
+	case purpose == core.PurposeResult:
+		return w.staging.VerifyEntries(ctx, inputs.CheckContent)
+	case purpose == core.PurposeHandoff: // The cell may be about to fail.
+		return w.staging.VerifyEntries(ctx, inputs.CheckInodes)
+	}
+	return w.staging.VerifyEntries(ctx, inputs.CheckContentIfDue)
+}
+
 // captureVersion stores a version of the directories, and fills in result.
 func (w *workspace) captureVersion(ctx context.Context, operation *core.Operation, result *core.Result) error {
 	c, task := w.cell, operation.Task
@@ -78,7 +92,6 @@ func (w *workspace) captureVersion(ctx context.Context, operation *core.Operatio
 		c.reachPoint(ctx, fault.PointReserved, task)
 	}
 	if operation.ExitedProgram != nil {
-		w.staging.Release() // An eviction may have given the storage of the unpacked inputs to another task.
 		if err := w.recordExit(ctx, operation); err != nil {
 			return err
 		}
@@ -112,6 +125,11 @@ func (w *workspace) captureVersion(ctx context.Context, operation *core.Operatio
 		return err
 	}
 	plan := w.planVersion(operation, operation.HasFailed || result.Failure != "")
+	if plan.state != nil || plan.isSuccess {
+		if err := w.verifyInputs(ctx, operation.Purpose); err != nil {
+			return err
+		}
+	}
 	plan.addedOutputs, result.OutputsAheadCount = slices.Concat(plan.addedOutputs, partialOutputs), uint64(len(partialOutputs))
 	request := checkpoint.CaptureRequest{
 		Object: checkpoint.ObjectID(w.taskID), Version: getVersion(operation.Content), State: plan.state, RepeatStateOf: plan.repeatedState,

@@ -57,6 +57,10 @@ func (w *workspace) recordExit(ctx context.Context, operation *core.Operation) (
 			return err
 		}
 	}
+	if err := w.verifyInputs(ctx, core.PurposeResult); err != nil {
+		return err
+	}
+	w.staging.Release() // An eviction may have given the storage of the unpacked inputs to another task.
 	if err := w.pauseInstance(ctx, operation.WorkDone); err != nil {
 		return err
 	}

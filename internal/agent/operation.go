@@ -9,6 +9,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
+	"github.com/kobalt-orbital/umbra/internal/agent/inputs"
 	"github.com/kobalt-orbital/umbra/internal/agent/peer"
 	"github.com/kobalt-orbital/umbra/internal/checkpoint"
 	"github.com/kobalt-orbital/umbra/internal/driver"
@@ -74,7 +75,7 @@ func (c *cell) runOperation(ctx context.Context, operation *core.Operation) core
 
 func classifyError(err error) core.Status {
 	switch {
-	case errors.Is(err, errDiskShortage), errors.Is(err, checkpoint.ErrSourceDamaged):
+	case errors.Is(err, errDiskShortage), errors.Is(err, checkpoint.ErrSourceDamaged), errors.Is(err, inputs.ErrDamaged):
 		return core.StatusDiskAtFault
 	case errors.Is(err, driver.ErrJobFailed), errors.Is(err, checkpoint.ErrTooLarge):
 		return core.StatusJobFailed

@@ -174,6 +174,9 @@ func (w *workspace) startInstance(ctx context.Context, task *ledgerpb.Task) (*le
 		w.lastVersion = getVersion(restored)
 		err = w.readCapturedOutputs()
 	}
+	if err == nil { // A move or a dispatch stages inputs long before the start.
+		err = w.staging.ReleaseDamagedEntries(ctx)
+	}
 	if err == nil {
 		err = w.stageInputs(ctx, task)
 	}

@@ -62,6 +62,8 @@ type entry struct {
 	releasedAt time.Time
 	byteCount  int64
 	isComplete bool
+	// lastVerification is the last pass over the content, or the first that has found damage.
+	lastVerification verification
 	// filled is not nil during an attempt to fill the entry, whose end closes it.
 	filled chan struct{}
 	// dependsOnPeer is set while that attempt waits for another cell's cache.
@@ -96,13 +98,13 @@ func (c *Cache) acquire(ctx context.Context, key string, fill func(*entry) error
 	}
 	c.mutex.Unlock()
 	if wasComplete {
-		err = e.verifyContent(ctx, key)
+		err = e.verifyContent(ctx).err
 	}
 	if err == nil {
 		return e, nil
 	}
 	e.release()
-	if errors.Is(err, errDamagedEntry) {
+	if errors.Is(err, ErrDamaged) {
 		return c.acquire(ctx, key, fill)
 	}
 	return nil, err
@@ -119,8 +121,10 @@ func (e *entry) runFill(ctx context.Context, fill func(*entry) error) error {
 	if err == nil {
 		err = setFixedTimes(e.directory)
 	}
+	var pass verification
 	if err == nil {
-		e.checksum, err = computeTreeChecksum(ctx, e.directory)
+		e.checksum, pass = readTree(ctx, e.directory)
+		err = pass.err
 	}
 	if err == nil {
 		err = e.verifyCopiedFiles(ctx)
@@ -129,7 +133,7 @@ func (e *entry) runFill(ctx context.Context, fill func(*entry) error) error {
 	e.cache.mutex.Lock()
 	close(e.filled)
 	e.filled = nil
-	e.byteCount = byteCount
+	e.byteCount, e.lastVerification = byteCount, pass
 	e.isComplete = err == nil
 	return err
 }
@@ -168,7 +172,7 @@ func (c *Cache) acquireForPeer(ctx context.Context, key string) (e *entry, isKno
 	}
 	isComplete := e.isComplete
 	c.mutex.Unlock()
-	if !isComplete || e.verifyContent(ctx, key) != nil {
+	if !isComplete || e.verifyContent(ctx).err != nil {
 		e.release()
 		return nil, true
 	}

@@ -6,39 +6,13 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
 	"github.com/kobalt-orbital/umbra/internal/base/filetree"
 )
-
-var errDamagedEntry = errors.New("the cached input has changed on the cell's disk")
-
-// verifyContent compares a complete entry, which the caller uses, with its checksum. Concurrent calls share one pass.
-// An entry that fails gives up its key, so that the next job fetches the input again.
-func (e *entry) verifyContent(ctx context.Context, key string) error {
-	c := e.cache
-	results := c.verifications.DoChan(e.directory, func() (any, error) {
-		actual, err := computeTreeChecksum(context.WithoutCancel(ctx), e.directory)
-		if err == nil && actual == e.checksum {
-			return nil, nil
-		}
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		if c.entries[key] == e {
-			delete(c.entries, key)
-			c.entries[e.directory] = e
-		}
-		return nil, errors.Join(errDamagedEntry, err)
-	})
-	select {
-	case result := <-results:
-		return result.Err
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-}
 
 // verifyCopiedFiles compares the files with what the fetch wrote, and then clears copiedPaths.
 // It follows the computation of the entry's checksum, which therefore describes no damaged file.
@@ -66,13 +40,37 @@ func (e *entry) verifyCopiedFiles(ctx context.Context) error {
 	return nil
 }
 
-// computeTreeChecksum hashes the names, modes, symlink targets and contents below directory.
-func computeTreeChecksum(ctx context.Context, directory string) (xxh3.Uint128, error) {
+// readTree returns the checksum of the content below directory, and describes the pass that has computed it.
+func readTree(ctx context.Context, directory string) (checksum xxh3.Uint128, pass verification) {
+	pass.startedAt = time.Now()
+	inodeHasher := xxh3.New()
+	checksum, pass.err = computeTreeChecksum(ctx, directory, inodeHasher)
+	pass.inodeChecksum, pass.duration = inodeHasher.Sum128(), time.Since(pass.startedAt)
+	return checksum, pass
+}
+
+// computeInodeChecksum hashes what every write through the file system changes below directory.
+func computeInodeChecksum(ctx context.Context, directory string) (xxh3.Uint128, error) {
+	hasher := xxh3.New()
+	err := filetree.Walk(directory, func(file *filetree.Entry, err error) error {
+		hashInode(hasher, file)
+		return errors.Join(err, context.Cause(ctx))
+	})
+	return hasher.Sum128(), err
+}
+
+func hashInode(hasher *xxh3.Hasher, file *filetree.Entry) {
+	fmt.Fprintln(hasher, file.Status.Ino, file.Status.Size, file.Status.Ctim.Nano())
+}
+
+// computeTreeChecksum hashes the names, modes, symlink targets and contents below directory. It adds each inode to inodeHasher before it reads the content.
+func computeTreeChecksum(ctx context.Context, directory string, inodeHasher *xxh3.Hasher) (xxh3.Uint128, error) {
 	hasher, buffer := xxh3.New(), make([]byte, 128<<10)
 	err := filetree.Walk(directory, func(file *filetree.Entry, err error) error {
 		if err != nil || ctx.Err() != nil {
 			return errors.Join(err, context.Cause(ctx))
 		}
+		hashInode(inodeHasher, file)
 		fmt.Fprintf(hasher, "%d %q %o %d\n", file.Depth, file.Name, file.Status.Mode, file.Status.Size)
 		return file.Call("read", func(parent int) error {
 			switch file.Status.Mode & unix.S_IFMT {

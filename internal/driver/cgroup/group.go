@@ -33,11 +33,13 @@ type Group struct {
 	manager cgroups.Manager
 	// cpuUsage stays open, because it is read for idle jobs too.
 	cpuUsage *os.File
-	// oomEvents is an eventfd that is readable once the group or an ancestor has run out of memory. Only version 1 needs it.
-	oomEvents *os.File
+	// Only version 1 needs these counters. The second is that of the Parent, which has no limit.
+	oomEvents, ancestorOOMEvents oomCounter
 
-	mutex     sync.Mutex
-	coreLimit float64
+	mutex sync.Mutex
+	// ownOOMCount is the difference of what the two counters have returned.
+	ownOOMCount int64
+	coreLimit   float64
 }
 
 // CreateGroup returns an empty group without a core limit, in which at most maxThreadCount threads can exist.
@@ -153,6 +155,7 @@ func useDescriptor(file *os.File, use func(descriptor int)) {
 // Remove deletes a group whose processes are gone.
 func (g *Group) Remove() error {
 	g.cpuUsage.Close()
-	g.oomEvents.Close()
+	g.oomEvents.file.Close()
+	g.ancestorOOMEvents.file.Close()
 	return cgroups.RemovePaths(maps.Clone(g.Paths))
 }

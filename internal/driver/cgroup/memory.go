@@ -1,6 +1,7 @@
 package cgroup
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -35,17 +36,37 @@ func (g *Group) configureMemory(limitBytes int64) error {
 
 func (g *Group) subscribeToOOMEvents() error {
 	directory := g.getDirectory("memory")
+	if err := errors.Join(g.ancestorOOMEvents.subscribe(filepath.Dir(directory)), g.oomEvents.subscribe(directory)); err != nil {
+		return err
+	}
+	// A subscription during an ancestor's shortage begins with an event.
+	g.oomEvents.takeCount()
+	g.ancestorOOMEvents.takeCount()
+	return nil
+}
+
+// oomCounter is an eventfd that counts how often a cgroup of version 1, or one of its ancestors, has run out of memory.
+type oomCounter struct{ file *os.File }
+
+func (c *oomCounter) subscribe(directory string) error {
 	control, err := cgroups.OpenFile(directory, "memory.oom_control", os.O_RDONLY)
 	if err != nil {
 		return err
 	}
 	defer control.Close()
-	descriptor, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
+	descriptor, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
 	if err != nil {
 		return os.NewSyscallError("eventfd", err)
 	}
-	g.oomEvents = os.NewFile(uintptr(descriptor), "OOM events")
+	c.file = os.NewFile(uintptr(descriptor), "OOM events")
 	return cgroups.WriteFile(directory, "cgroup.event_control", fmt.Sprint(descriptor, control.Fd()))
+}
+
+// takeCount returns the events since the previous call.
+func (c *oomCounter) takeCount() int64 {
+	var count [8]byte
+	useDescriptor(c.file, func(descriptor int) { _, _ = unix.Read(descriptor, count[:]) }) // fails only if there was no event
+	return int64(binary.NativeEndian.Uint64(count[:]))
 }
 
 // SetMemoryLimit makes the kernel kill processes of the group when its memory, with what is swapped, cannot be reclaimed down to limitBytes.
@@ -63,22 +84,17 @@ func (g *Group) CountMemoryKills() int64 {
 	return int64(killCount)
 }
 
-// HasExceededMemory reports whether the kernel has killed a process for the group's own limit, and not for that of the host or an ancestor.
-func (g *Group) HasExceededMemory() bool {
-	if g.CountMemoryKills() == 0 {
-		return false
-	}
+// HasReachedMemoryLimit reports whether the group has run out of memory at its own limit, and not at that of the host or an ancestor.
+func (g *Group) HasReachedMemoryLimit() bool {
 	if g.Paths.IsUnified() {
 		return g.readMemoryTable("memory.events")["oom"] > 0
 	}
-	var eventCount int
-	useDescriptor(g.oomEvents, func(descriptor int) {
-		eventCount, _ = unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, 0)
-	})
-	// The charge that failed may have been that of a huge page.
-	const maxChargeBytes = 2 << 20
-	peakBytes := max(g.readMemoryValue("memory.max_usage_in_bytes"), g.readMemoryValue("memory.memsw.max_usage_in_bytes"))
-	return eventCount > 0 && peakBytes+maxChargeBytes >= g.readMemoryValue("memory.limit_in_bytes")
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	// The kernel notifies a parent before its children, so in this order no event of an ancestor passes for the group's own.
+	g.ownOOMCount += g.oomEvents.takeCount()
+	g.ownOOMCount -= g.ancestorOOMEvents.takeCount()
+	return g.ownOOMCount > 0
 }
 
 // ReadMemoryUsage returns zeros after Remove. The library's GetStats would read five times as many files.

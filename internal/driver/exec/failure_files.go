@@ -17,17 +17,18 @@ func locateFailureDirectory(job driver.Job) string {
 
 // KeepFailureFiles implements [driver.FailureKeeping].
 func (i *instance) KeepFailureFiles(ctx context.Context) {
-	keepFailureFiles(ctx, i.job, i.workingDirectory)
+	_, hasEnded := i.sandbox.GetUsage() // A job that has timed out is only suspended, since an update may raise its limit.
+	keepFailureFiles(ctx, i.job, i.workingDirectory, !hasEnded)
 }
 
 // KeepFailureFiles implements [driver.FailureKeeping].
 func (i exitedInstance) KeepFailureFiles(ctx context.Context) {
-	keepFailureFiles(ctx, i.job, i.getWorkingDirectory())
+	keepFailureFiles(ctx, i.job, i.getWorkingDirectory(), false)
 }
 
 // keepFailureFiles ignores errors: a failed job may lack any of the paths, and its exit matters more than its files.
-func keepFailureFiles(ctx context.Context, job driver.Job, workingDirectory string) {
-	files := &outputSet{directory: locateFailureDirectory(job), spoolDirectory: job.ScratchDirectory, quotaBytes: maxFailureBytes}
+func keepFailureFiles(ctx context.Context, job driver.Job, workingDirectory string, isJobAlive bool) {
+	files := &outputSet{directory: locateFailureDirectory(job), spoolDirectory: job.ScratchDirectory, quotaBytes: maxFailureBytes, isJobAlive: isJobAlive}
 	if len(job.Task.Spec.FailurePaths) == 0 || os.RemoveAll(files.directory) != nil || os.Mkdir(files.directory, 0o700) != nil {
 		return
 	}

@@ -246,6 +246,9 @@ func (i *instance) Pause(ctx context.Context, _ int64) ([]*umbrav1.Output, error
 	} else {
 		i.points.recordPause(i.hasFailed())
 	}
+	if i.isDamaged() {
+		i.points.wasConsistent.Store(false)
+	}
 	for _, pipe := range i.logs {
 		if err := pipe.drain(func(fileName string) []byte { return i.job.Host.ReadSavedLog(ctx, fileName) }); err != nil {
 			return nil, err
@@ -258,11 +261,14 @@ func (i *instance) Pause(ctx context.Context, _ int64) ([]*umbrav1.Output, error
 	return i.outputs.takeStaged(), nil
 }
 
-// hasFailed reports whether the job has ended in a state from which it should not resume.
+// hasFailed reports whether the command has failed, other than in response to its stop signal.
 func (i *instance) hasFailed() bool {
 	_, wasSignalled := i.sandbox.GetCommandStatus()
-	return i.sandbox.HasFailed() && (!wasSignalled || i.sandbox.Wait().Failure != "")
+	return i.sandbox.HasFailed() && !wasSignalled
 }
+
+// isDamaged reports whether a limit, the host or the driver has ended the job. Its state is then none to resume from, even within a call.
+func (i *instance) isDamaged() bool { return i.sandbox.HasFailed() && i.sandbox.Wait().Failure != "" }
 
 // SendStopSignal implements [driver.Cooperating].
 func (i *instance) SendStopSignal() {

@@ -7,6 +7,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/driver"
+	"github.com/kobalt-orbital/umbra/internal/driver/joblog"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -16,9 +17,13 @@ func TestJobCommandRunsInAnImageWithoutLibraries(t *testing.T) {
 		spec := newLedgerSpec("")
 		spec.CheckpointMode, spec.Exec.Command = mode, []string{"umbra", "epoch"}
 		j := newTestJob(t, &ledgerpb.Task{Spec: spec, Epoch: 3})
-		j.Image = &driver.Image{RootDirectory: t.TempDir()}
+		// The host's loader would print an error about the library, or list the executable's libraries instead of running it.
+		j.Image = &driver.Image{RootDirectory: t.TempDir(), Environment: []string{"LD_PRELOAD=/opt/liballocator.so", "LD_TRACE_LOADED_OBJECTS=1", "LD=ld"}}
 		require.NoError(t, os.Chmod(j.Image.RootDirectory, 0o755))
 		j.startWithEngine()
 		require.NoError(t, j.checkLastLine("3"))
+		if message := j.readLog(joblog.Stderr); message != "" {
+			t.Errorf("%s: stderr = %q, expected none", mode, message)
+		}
 	}
 }

@@ -51,6 +51,8 @@ type outputSet struct {
 	spoolDirectory string
 	quotaBytes     int64
 	spooledBytes   atomic.Int64
+	// isJobAlive is set if the job may yet use the files that stageDeclared finds.
+	isJobAlive bool
 
 	mutex          sync.Mutex
 	totalBytes     int64
@@ -319,9 +321,9 @@ func (s *outputSet) stageFile(ctx context.Context, state stateView, name string,
 	}
 	defer file.Close()
 	var output *umbrav1.Output
-	if info.Sys().(*syscall.Stat_t).Nlink == 1 {
+	if info.Sys().(*syscall.Stat_t).Nlink == 1 && !s.isJobAlive {
 		output, err = s.adoptFile(ctx, name, file)
-	} else { // Outputs never share an inode.
+	} else { // An output shares no inode with another, or with a job that can continue.
 		output, err = s.stageOutput(ctx, name, file)
 	}
 	if err != nil {

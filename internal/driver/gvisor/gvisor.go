@@ -77,8 +77,9 @@ type Container struct {
 	WorkingDirectory string
 	// WritableDirectories may change outside the engine. It caches the metadata of all other files.
 	WritableDirectories []string
-	MemoryBytes         int64
-	MaxThreadCount      int
+	// ScratchBytes is the size of /tmp, and of /dev/shm.
+	ScratchBytes   int64
+	MaxThreadCount int
 	// IsRestored continues from the files in ImagePath, in place of starting Command.
 	IsRestored bool
 }
@@ -89,7 +90,7 @@ func (c Container) PrepareLaunch() (command []string, err error) {
 	type object = map[string]any
 	mounts := []object{{"destination": "/sys/fs/cgroup", "type": "cgroup"}}
 	for _, path := range []string{"/tmp", "/dev/shm"} {
-		mounts = append(mounts, object{"destination": path, "type": "tmpfs", "options": []string{"mode=1777", fmt.Sprint("size=", c.MemoryBytes)}})
+		mounts = append(mounts, object{"destination": path, "type": "tmpfs", "options": []string{"mode=1777", fmt.Sprint("size=", c.ScratchBytes)}})
 	}
 	for _, path := range slices.Concat(c.WritableDirectories, []string{CPUDirectory}) {
 		mounts = append(mounts, object{"destination": path, "source": path, "type": "bind"})

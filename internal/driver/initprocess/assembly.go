@@ -9,7 +9,14 @@ func cloneProcess(number, first, second uintptr, entry func(*sharedState), share
 // the caller still measures what the job has left in its namespaces. Its code is position-independent.
 func runReaper()
 
-func getReaperCode() *[reaperCodeBytes]byte
+func getReaperCode() *[maxCodeBytes]byte
 
-// Only assembly refers to these constants.
-const _ = waitNumber
+// runLauncher is the code of BuildLauncher. It is position-independent.
+func runLauncher()
+
+func getLauncherCode() *[maxCodeBytes]byte
+
+// Only assembly refers to these.
+const _, _ = waitNumber, execNumber
+
+var _ = runLauncher

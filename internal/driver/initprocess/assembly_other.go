@@ -10,4 +10,6 @@ func cloneProcess(_, _, _ uintptr, _ func(*sharedState), _ *sharedState) int {
 
 func runReaper() {}
 
-func getReaperCode() *[reaperCodeBytes]byte { return new([reaperCodeBytes]byte) }
+func getReaperCode() *[maxCodeBytes]byte { return new([maxCodeBytes]byte) }
+
+func getLauncherCode() *[maxCodeBytes]byte { return new([maxCodeBytes]byte) }

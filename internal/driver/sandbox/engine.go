@@ -74,7 +74,7 @@ func prepareEngineLaunch(config setup) ([]string, error) {
 	command, err := gvisor.Container{
 		Command: guestCommand, Environment: buildGuestEnvironment(config.Spec),
 		WorkingDirectory: WorkingDirectory, WritableDirectories: []string{WorkingDirectory, mailboxDirectory},
-		MemoryBytes: config.MemoryBytes, MaxThreadCount: MaxProcessCount, IsRestored: config.Engine.ImageDirectory != "",
+		ScratchBytes: computeScratchCapacity(config.Spec), MaxThreadCount: MaxProcessCount, IsRestored: config.Engine.ImageDirectory != "",
 	}.PrepareLaunch()
 	return command, errors.Join(err, os.Chown(gvisor.Directory, config.OwnerID, config.OwnerID))
 }

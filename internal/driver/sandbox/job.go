@@ -86,8 +86,8 @@ type job struct {
 	reportedCPUTime, throttledTime   time.Duration
 	// isReportDue is set from a directive, or from the use of CPU time, until a report that shows none.
 	isReportDue bool
-	// memoryKillCount is countMemoryKills at the start of the command.
-	memoryKillCount int64
+	// hostMemoryKillCount is countHostMemoryKills at the start of the command.
+	hostMemoryKillCount int64
 }
 
 // runJob serves one control socket, and returns once nothing of its sandbox is left.
@@ -322,7 +322,7 @@ func (j *job) startCommand() *Exit {
 	if j.directive.Signal != 0 {
 		return &Exit{Code: signalCodeBase + int(j.directive.Signal)}
 	}
-	j.memoryKillCount = j.countMemoryKills()
+	j.hostMemoryKillCount = countHostMemoryKills()
 	j.storage.measureBytes(j.setup.ExemptsOverhead) // The next measurement counts the job's growth from this one.
 	if err := j.launchCommand(); err != nil {
 		return &Exit{Code: notStartedCode, Failure: fmt.Sprintf("start command: %v", err), IsHostFault: driver.IsExhaustion(err) || errors.Is(err, initprocess.ErrEnded)}
@@ -371,8 +371,11 @@ func (j *job) stopJob() (time.Duration, *Exit) {
 		return 0, nil
 	}
 	if j.directive.PauseNumber != 0 && j.directive.PauseNumber != j.reportedPauseNumber {
-		// A job that has exited, or lost a process to its memory limit, must not pass for one that will continue.
-		if exit := cmp.Or(j.findExit(), j.findMemoryKill()); exit != nil {
+		// A job that has exited, or is damaged, must not pass for one that will continue.
+		if exit := j.findExit(); exit != nil {
+			return 0, exit
+		}
+		if exit := j.findDamage(nil); exit != nil {
 			return 0, exit
 		}
 		j.reportedPauseNumber = j.directive.PauseNumber
@@ -429,18 +432,5 @@ func (j *job) completeExit(exit *Exit) *Exit {
 	if j.engine == nil {
 		j.memory.recordFinalPeak(j.group)
 	}
-	// A shell passes on the status of a killed child.
-	if exit.Code == killedCode && j.countMemoryKills() > j.memoryKillCount {
-		exit = &Exit{Code: killedCode, Failure: "the host ran out of memory, and its kernel killed the job", IsHostFault: true}
-	}
-	// A short job may break a limit between two checks.
-	return cmp.Or(j.findMemoryKill(), j.findScratchOverflow(exit), j.checkStorage(), exit)
-}
-
-// countMemoryKills returns how many processes the kernel has killed for lack of memory, in the job's cgroup or else on the host.
-func (j *job) countMemoryKills() int64 {
-	if j.group != nil {
-		return j.group.CountMemoryKills()
-	}
-	return sumFields("/proc/vmstat", "oom_kill")
+	return cmp.Or(j.findDamage(exit), exit)
 }

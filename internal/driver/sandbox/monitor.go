@@ -105,25 +105,6 @@ func waitForStorageCheck(cost time.Duration, jobCount int, measureFreeBytes func
 	}
 }
 
-// findMemoryKill returns the exit of a job of which the kernel has killed a process at the job's limit, or nil.
-func (j *job) findMemoryKill() *Exit {
-	if j.group == nil || !j.group.HasExceededMemory() {
-		return nil
-	}
-	return &Exit{Code: killedCode, Failure: fmt.Sprintf("the kernel killed the job for exceeding its memory_bytes=%d", j.setup.MemoryBytes), IsOutOfMemory: true}
-}
-
-// findScratchOverflow returns the exit of a job that has failed with more than its memory in /tmp, or nil. Without
-// a cgroup, a write to the full /tmp fails instead of killing the job, which can then exit before the next check.
-func (j *job) findScratchOverflow(exit *Exit) *Exit {
-	if j.group != nil || j.engine != nil || exit.Code == 0 || exit.Failure != "" {
-		return nil
-	}
-	var usedBytes int64
-	j.memory.runInside(func() { usedBytes = measureKernelObjects() })
-	return j.compareMemory(usedBytes)
-}
-
 func (j *job) checkMemory() *Exit {
 	if exit := j.findMemoryKill(); exit != nil {
 		return exit

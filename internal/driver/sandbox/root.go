@@ -152,8 +152,7 @@ func mountOwnFileSystems(spec Spec, group *cgroup.Group) error {
 	if spec.Engine != nil {
 		return mountScratchDirectories(engineDirectoryBytes)
 	}
-	// A job that fills /tmp is over its memory limit before a write fails.
-	return errors.Join(mountScratchDirectories(spec.computeKernelMemoryLimit(false)), mountCgroups(group), mountTerminals())
+	return errors.Join(mountScratchDirectories(computeScratchCapacity(spec)), mountCgroups(group), mountTerminals())
 }
 
 // mountTerminals gives the job pseudo-terminals of its own, below the current directory.
@@ -168,8 +167,8 @@ func mountTerminals() error {
 // two directories of one tmpfs, so that one limit and one measurement cover both.
 func mountScratchDirectories(sizeBytes int64) error {
 	const top = "." + temporaryDirectory
-	// An inode takes about 1 KiB of kernel memory.
-	if err := mountFileSystem("tmpfs", top, fmt.Sprintf("size=%d,nr_inodes=%d", sizeBytes, 16+sizeBytes/4096)); err != nil {
+	// An inode takes about 1 KiB of kernel memory, so a job's memory ends before its inodes do.
+	if err := mountFileSystem("tmpfs", top, fmt.Sprintf("size=%d,nr_inodes=%d", sizeBytes, 16+sizeBytes/512)); err != nil {
 		return err
 	}
 	for _, target := range []string{"dev/shm", top} { // The last mount hides the root of the tmpfs.

@@ -16,7 +16,6 @@ import (
 // Any binary that can start a sandbox must also be able to supervise one, so the
 // switch is here and not in main. That also keeps every job's goroutines off the main thread.
 func init() {
-	removeLauncherArgument()
 	var err error
 	switch {
 	case os.Args[0] == supervisorName && len(os.Args) == 1:

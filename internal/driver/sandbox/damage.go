@@ -1,0 +1,72 @@
+package sandbox
+
+import (
+	"cmp"
+	"fmt"
+
+	"golang.org/x/sys/unix"
+)
+
+// hostMemoryExit is that of a job of which the kernel has killed a process, because the host or an ancestor cgroup lacked memory.
+var hostMemoryExit = Exit{Code: killedCode, Failure: "the host ran out of memory, and its kernel killed the job", IsHostFault: true}
+
+// findDamage returns the exit of a job that has broken a limit or lost a process to the kernel, or nil. The supervisor calls
+// it before it reports a pause or an exit, and one of the two precedes every capture. The periodic checks only end a job sooner.
+// commandExit is nil for a job that is stopped.
+func (j *job) findDamage(commandExit *Exit) *Exit {
+	if j.commandPID == 0 {
+		return nil
+	}
+	if commandExit != nil {
+		return cmp.Or(j.findMemoryKill(), j.checkPolledExit(commandExit), j.checkStorage())
+	}
+	exit := j.checkMemory()
+	// A measurement visits every file, which would lengthen each pause.
+	if exit == nil && j.storage.mayHaveExceeded(j.setup.StorageBytes, j.storage.measureFreeSpace()) {
+		return j.checkStorage()
+	}
+	return exit
+}
+
+// findMemoryKill returns the exit of a job in whose cgroup the kernel has killed a process, or nil. With version 1 the others keep running.
+func (j *job) findMemoryKill() *Exit {
+	switch {
+	case j.group == nil || j.group.CountMemoryKills() == 0:
+		return nil
+	case j.group.HasReachedMemoryLimit():
+		return &Exit{Code: killedCode, Failure: fmt.Sprintf("the kernel killed the job for exceeding its memory_bytes=%d", j.setup.MemoryBytes), IsOutOfMemory: true}
+	}
+	return new(hostMemoryExit)
+}
+
+// checkPolledExit checks the memory of a job without a cgroup whose command has ended with exit.
+func (j *job) checkPolledExit(exit *Exit) *Exit {
+	switch {
+	case j.group != nil:
+		return nil
+	case exit.Code == killedCode && countHostMemoryKills() > j.hostMemoryKillCount: // A shell passes on the status of a killed child.
+		return new(hostMemoryExit)
+	case j.engine != nil:
+		return nil
+	}
+	var usedBytes int64
+	j.memory.runInside(func() { usedBytes = measureKernelObjects() })
+	return j.compareMemory(usedBytes)
+}
+
+func countHostMemoryKills() int64 { return sumFields("/proc/vmstat", "oom_kill") }
+
+// computeScratchCapacity returns the size of the file system of /tmp and /dev/shm. A job is killed for its memory before it
+// fills that, since it might ignore a failed write. Unless the kernel enforces the limit, only the host's memory bounds a job between two checks.
+func computeScratchCapacity(spec Spec) int64 {
+	if spec.Cgroup != nil && spec.Engine == nil {
+		return spec.computeKernelMemoryLimit(false)
+	}
+	return spec.MemoryBytes + readHostMemoryBytes()
+}
+
+func readHostMemoryBytes() int64 {
+	var info unix.Sysinfo_t
+	_ = unix.Sysinfo(&info) // fails only for an invalid address
+	return int64(info.Totalram) * int64(info.Unit)
+}

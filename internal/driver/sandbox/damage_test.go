@@ -1,0 +1,116 @@
+package sandbox
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/driver/cgroup"
+	"github.com/kobalt-orbital/umbra/internal/driver/sandbox/sandboxtest"
+)
+
+// limitAncestorMemory limits the cgroup that contains the groups of a supervisor, which must be the test's own.
+func (p testProgram) limitAncestorMemory(limitBytes int) {
+	fileName := "memory.limit_in_bytes"
+	if p.spec.Cgroup.IsUnified() {
+		fileName = "memory.max"
+	}
+	require.NoError(p.t, writeText(filepath.Join(filepath.Dir(p.findCgroupDirectory("memory")), fileName), fmt.Sprint(limitBytes)))
+}
+
+const allocateInChild = `
+print("ready")
+while not os.path.exists("proceed"): time.sleep(0.01)
+if os.fork() == 0: memory = b"x" * (96 * MIB)
+else: os.wait()
+`
+
+func TestKillForAnAncestorsMemoryIsAHostFault(t *testing.T) {
+	for name, source := range map[string]string{
+		"command succeeds":             allocateInChild,
+		"command fails":                allocateInChild + "os._exit(1)",
+		"command continues":            allocateInChild + "time.sleep(600)",
+		"page cache reached the limit": "with open('file', 'wb') as file:\n    for _ in range(160): file.write(bytes(MIB))\nos.remove('file')" + allocateInChild,
+	} {
+		t.Run(name, func(t *testing.T) {
+			if sumFields("/proc/meminfo", "SwapTotal") > 0 {
+				t.Skip("the kernel would swap instead of killing")
+			}
+			var own connection
+			p := startProgram(t, source, 128<<20, 1<<30, useCgroup, useConnection(&own))
+			require.WaitUntil(t, "the program is ready", func() bool { return strings.Contains(p.readOutput(), "ready") })
+			p.limitAncestorMemory(64 << 20)
+
+			require.NoError(t, os.WriteFile(filepath.Join(p.directory, "proceed"), nil, 0o644))
+
+			if exit := p.Wait(); exit != hostMemoryExit {
+				t.Errorf("exit = %+v, expected %+v", exit, hostMemoryExit)
+			}
+		})
+	}
+}
+
+func TestKillOfAPolledJobsChildIsAHostFault(t *testing.T) {
+	delegated, err := cgroup.Claim()
+	sandboxtest.SkipIfUnavailable(t, err)
+	parent := require.Value(cgroup.CreateParent(delegated))
+	t.Cleanup(func() { require.NoError(t, parent.Remove()) })
+	// The supervisor does not know this group, which stands for the host.
+	host := require.Value(parent.CreateGroup(64<<20, MaxProcessCount))
+	t.Cleanup(func() { require.NoError(t, host.Remove()) })
+	if delegated.IsUnified() {
+		t.Skip("memory.oom.group would kill the command too")
+	}
+	p := startProgram(t, allocateInChild, 1<<30, 1<<20)
+	require.WaitUntil(t, "the program is ready", func() bool { return strings.Contains(p.readOutput(), "ready") })
+	require.NoError(t, writeText(host.Paths["memory"]+"/cgroup.procs", fmt.Sprint(p.findCommandID())))
+
+	require.NoError(t, os.WriteFile(filepath.Join(p.directory, "proceed"), nil, 0o644))
+
+	var violation error
+	if exit := p.Wait(); exit != hostMemoryExit {
+		violation = fmt.Errorf("exit = %+v after %d kills, expected %+v", exit, host.CountMemoryKills(), hostMemoryExit)
+	}
+	require.ExpectedFailure(t, "polled-job-misses-host-kill", violation)
+}
+
+func TestJobIsKilledBeforeAWriteToItsScratchDirectoryFails(t *testing.T) {
+	for name, statement := range map[string]string{
+		"blocks": `create_file(os.open("/tmp/data", os.O_CREAT | os.O_APPEND | os.O_WRONLY), MIB)`,
+		"inodes": `os.mknod(f"/tmp/{index}")`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithEachLimiter(t, func(t *testing.T, limiter option) {
+				p := startProgram(t, "for index in range(10**6): "+statement, 16<<20, 1<<20, limiter)
+				if exit := p.Wait(); !exit.IsOutOfMemory || p.readOutput() != "" {
+					t.Errorf("exit = %+v, output = %q, expected IsOutOfMemory and no error", exit, p.readOutput())
+				}
+			})
+		})
+	}
+}
+
+func TestPauseEndsAJobThatIsOverALimit(t *testing.T) {
+	for limitName, path := range map[string]string{"memory_bytes": "/tmp/data", "state_bytes": "data"} {
+		t.Run(limitName, func(t *testing.T) {
+			// A periodic check that precedes the pause gives the same result.
+			for range 3 {
+				p := startProgram(t, fmt.Sprintf(`
+file = os.open(%q, os.O_CREAT | os.O_WRONLY)
+for _ in range(17): create_file(file, MIB)
+print("ready")
+hold()`, path), 16<<20, 16<<20)
+				require.WaitUntil(t, "the program is ready", func() bool { return p.readOutput() != "" || p.HasFailed() })
+
+				p.pause()
+
+				if !p.HasFailed() || !strings.Contains(p.Wait().Failure, limitName) {
+					t.Fatalf("HasFailed() = %t, expected a failure that names %s", p.HasFailed(), limitName)
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,25 @@
+# A job committed truncated output after a memory kill or a full /tmp
+
+**Found by** an independent test of cells, in four cases.
+
+| How it showed | Cause |
+| --- | --- |
+| With cgroup v1 the kernel killed one process of a job over `memory`. The shell's next call committed the truncated output, and the retry succeeded with it. | The supervisor found the kill, but the driver counted every state within a call as consistent. |
+| The host's lack of memory killed a child, and a pipeline succeeded with 14 of 60 rows. | The count of kills was read only if the command's own status was 137. |
+| Without cgroups, a job filled `/tmp` between two checks, and committed the truncated file. | A pause checked no polled limit, and an exit with status 0 none for `/tmp`. |
+| In process mode a full `/tmp` gave `ENOSPC` and no kill. | Its size was `memory`, and the engine is killed 32 MiB above that. |
+
+**Fix.** Every capture follows a pause or an exit, and the supervisor reports neither before `job.findDamage`: any kill in the job's cgroup, the memory limit and the state limit.
+The driver takes a job that has been ended so for inconsistent, also within a call.
+
+A check alone cannot cover `/tmp`: a job can meet `ENOSPC` and remove its file between two checks. So no write to `/tmp` fails before the kill. Where the limit is polled, the file system is
+as large as the host's memory, and `/tmp` grows between checks as anonymous memory does. It also has an inode for each 512 bytes instead of 4 KiB, since 16,909 empty files gave a job of 64 MiB `ENOSPC`.
+
+**Cost.** A pause measures the memory once. It walks the state directory only if the job has written enough to be over its limit. `df /tmp` no longer shows `memory` in process mode or without cgroups.
+A job that resumes from an image of an earlier release keeps its small `/tmp`.
+
+**Still open:** `polled-job-misses-host-kill`. Without a cgroup the only count of kills is the host's, in `/proc/vmstat`, which also counts the kills in every other cgroup. Restarting all jobs for each would let one job's
+overflow discard its neighbors' work. The kernel's log names the victim, but needs a privilege, and the supervisor does not know a process that lived for less than a check.
+
+**Tests.** `TestCallOfAJobOverItsMemoryCommitsNothing` and `TestFullScratchDirectoryInProcessModeIsAMemoryKill` in `driver/exec`. `TestKillForAnAncestorsMemoryIsAHostFault`,
+`TestJobIsKilledBeforeAWriteToItsScratchDirectoryFails` and `TestPauseEndsAJobThatIsOverALimit` in `driver/sandbox`.
