@@ -99,6 +99,7 @@ that the code had when they were written. Packages are below `internal/`, except
 | All nodes use one protocol version | [one-protocol-version](one-protocol-version.md) | `cluster/pki` | Current |
 | The speed of a full shard after the new lifecycle | [speed-after-lifecycle](speed-after-lifecycle.md) | `planner` | Current |
 | An archive keeps the change feed | [continuous-backup](continuous-backup.md) | `server/backup` | Current |
+| Rare calls wait for the archive | [archived-calls](archived-calls.md) | `server` | Current |
 | Routing among shards | [sharding](sharding.md) | `server` | Current |
 | Refusing requests cheaply | [overload](overload.md) | `server` | Current; the gate is now a pool of [admission](admission.md) |
 | The bounds on calls, and a quiet tenant beside a flood | [admission](admission.md) | `base/admission`, `shard` | Current |
@@ -219,6 +220,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | An archive stopped for good after a rotation of the authority | [bug-archive-outlasts-its-configuration](bug-archive-outlasts-its-configuration.md) |
 | One hung server stopped the archive for 10 s | [bug-archive-stalls-on-hung-server](bug-archive-stalls-on-hung-server.md) |
 | One unavailable shard stopped the archive of the others | [bug-archive-waits-for-every-shard](bug-archive-waits-for-every-shard.md) |
+| A recreated cluster deleted the data of the first | [bug-recreated-cluster-deletes-data](bug-recreated-cluster-deletes-data.md) |
+| The finish of a restore deleted data that its source merely lacked | [bug-finish-deletes-unknown-data](bug-finish-deletes-unknown-data.md) |
 | A forced recovery lost commits that the archive had | [bug-recovery-ignores-archive](bug-recovery-ignores-archive.md) |
 | The way back to an earlier release lost outputs | [bug-return-to-earlier-release](bug-return-to-earlier-release.md) |
 | An archive of small files was refused as too large | [bug-archive-of-small-files](bug-archive-of-small-files.md) |

@@ -18,3 +18,7 @@ The late server refused that server's certificate, so no copy was exchanged and 
 The trial showed a further symptom of the unchanged code: the recovered server stayed ready, but a client that had reached the late server got no answer until that server was stopped and the client was started again.
 
 **Test.** `TestMergeForkedCopyRevokesRemovedServers`. The server of `TestMergeForkedCopy` is now a replica.
+
+**Second fix.** The merge now keeps the removal of a desired replica as a pending entry. The leader of shard 0 takes the server out of each shard's replicas, waits until it has left the groups, and then removes and revokes it. A server that has joined again since only has its earlier certificate revoked.
+The test is `TestLateServerReturnsItsRemovalOfAReplica`. With [an archive](archived-calls.md), a late server knows nothing that the recovery lacks. Without one, its moves stay lost, because they may contradict what has happened since, and so does its removal of the recovered server, whose certificate it refuses.
+The expected failure is now `TestMergeForkedCopyKeepsTheMoveOfAReplica`.

@@ -19,3 +19,6 @@ Counting the cells that the backup lacks caused that bug too. Refusing a cancell
 
 **Tests.** `TestFinishWaitsForTheUnreachableHolderOfALastCopy`, `TestRestoreKeepsOutputsOfACheckpointThatLostTwoHolders`, `TestRestoreAdoptsAnUncopiedVersionIfTwoDisksAreLost` and `TestRestoreCopiesAndAdoptsAVersionThatOnlyItsCellHolds`.
 `TestRestoreKeepsTheCheckpointBehindAVersionWithOneCopy` now also sends the inventories that follow the failed fetches.
+
+**Third case.** A cancellation now waits as `finish` does. Refusing it only while the third cell was disconnected was not enough: after that cell's return it was accepted before the task had adopted the version. So it is also refused while a task has outputs to adopt.
+The test is `TestCancellationWaitsForTheUnreachableHolderOfALastCopy`. `--force`, and copies on cells that the backup lacks, remain.

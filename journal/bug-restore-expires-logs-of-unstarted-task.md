@@ -15,3 +15,6 @@ already did while it waited. So does a requeued task without a checkpoint whose 
 A warning for every restored program whenever a disk is missing was not tried, because it would mostly be false.
 
 **Test.** `TestRestoredTaskThatNeverStartedHasEmptyLogs`. The expected failure is `TestRestoreReportsLogsThatWereLostWithTheirCells`.
+
+**Second fix.** Silence claimed that the logs were complete, which the ledger cannot know. A restore now records whether a disk was replaced or sent no inventory. `task logs` then says that logs may be missing, for each program that was unfinished at the backup, was due before the restore,
+and has no result from before it. The cost is that message for tasks that never ran on that disk, and two reads for the logs of a restored task. The expected failure is now an ordinary test, with `TestLogsNameARestoreThatHasLackedADisk`.

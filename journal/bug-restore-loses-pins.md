@@ -17,3 +17,7 @@ the shards with every inventory finish only after the others. So one missing cel
 No complete fix is possible, since the input may be gone before the recovery. Pinning it earlier than `finish` was not tried.
 
 **Test.** `TestNoShardReleasesAPinDuringARestore`, `TestNoShardResumesExpiryWhileAnotherLacksAnInventory`, `TestFinishRestoresThePinsOfAnotherShardsTask` and `TestArtifactIsDeletedOnlyAfterTheRestoreIsFinished`.
+
+**Third fix.** The leader of a restored shard pins the inputs of all unfinished tasks within half a second, and again after the last inventory. A pin is released only once [the archive has the end of its task](archived-calls.md), so a
+recovery with that archive undoes no such end. Without one, an input that was already gone stays gone, like [any later change](promises-restores.md). The cost is two more scans.
+The expected failure is now the ordinary test `TestRecoveryRestoresThePinsOfAnotherShardsTaskBeforeItsFinish`.

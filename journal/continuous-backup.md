@@ -35,3 +35,5 @@ At that rate the 256 MiB after which a base is replaced replay in about 13 s.
 
 The known issues of restores still apply to the last fraction of a second, to a restore from a plain backup, and to a forced
 recovery. They stay listed. The seeded simulation restores a prefix of the history, which is what an archive yields, but does not run the archiver.
+
+[Rare calls now wait for the archive](archived-calls.md), which ends several of them.
