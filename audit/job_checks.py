@@ -42,15 +42,21 @@ def list_point_versions(task: Json) -> list[tuple[int, int]]:
 
 
 def check_recovery_points(history: History) -> Violations:
-    """P3: points follow the checkpoint, come from the current epoch, commit nothing, and never return once gone."""
+    """P3: points follow the checkpoint, come from the last instance, commit nothing, and never return once gone."""
     for key, revisions in history.revisions.items():
+        last_epochs: set[int] = set()
         for old, new in pairwise(revisions):
+            # An instance that only collects a result has neither power nor grants.
+            dispatch = old.get("dispatch", {})
+            if old["state"] != "TASK_STATE_PENDING" and ("reservation" in old or "lease" in old or "resetEpoch" in dispatch):
+                last_epochs = {get_number(old, "epoch"), get_number(dispatch, "resetEpoch"), get_number(dispatch, "handoffEpoch")}
+            fenced_epochs = {epoch for epoch in last_epochs if epoch < get_number(new, "epoch")}
             chain = [get_checkpoint_version(new), *list_point_versions(new)]
             if chain != sorted(set(chain)):
                 yield f"{key}: revision {new['revision']} has the checkpoint and recovery points {chain}"
             last_version = max([get_checkpoint_version(old), *list_point_versions(old)])
             for version in sorted(set(chain[1:]) - set(list_point_versions(old))):
-                if version[0] != get_number(old, "epoch") or version < last_version:
+                if version[0] not in {get_number(old, "epoch"), *fenced_epochs} or version < last_version:
                     yield f"{key}: recovery point {version} follows {last_version} in epoch {old.get('epoch')}"
             old_count, count = (get_number(task.get("checkpoint", {}), "outputCount") for task in (old, new))
             if chain[0] == get_checkpoint_version(old) and count != old_count:

@@ -55,7 +55,7 @@ func (t *taskChecker) checkInstances() {
 }
 
 func (t *taskChecker) checkEpoch(previous, revision *Revision) {
-	isTransfer := previous.IsStarted() && revision.IsStarted() && revision.Cell != previous.Cell
+	isTransfer := t.isTransfer(previous, revision)
 	isNewInstance := isTransfer || revision.IsStarted() && !previous.IsStarted()
 	if revision.Epoch < previous.Epoch || isNewInstance && revision.Epoch == previous.Epoch {
 		t.report(RuleEpochOrder, revision.Received, "%s on %q under epoch %d follows %s on %q under epoch %d",

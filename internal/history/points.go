@@ -18,11 +18,14 @@ func (r *TaskRecord) hasPoint(version Version) bool {
 func (t *Task) ListAncestry(version Version) (ancestry []Version) {
 	for version.Epoch != 0 {
 		ancestry = append(ancestry, version)
-		issuer := t.findIssuer(version.Epoch)
-		if issuer == nil || issuer.GetResumePoint().Epoch >= version.Epoch {
+		resumed, isKnown := t.findGrantedResumePoint(version.Epoch)
+		if issuer := t.findIssuer(version.Epoch); issuer != nil {
+			resumed, isKnown = issuer.GetResumePoint().Version, true
+		}
+		if !isKnown || resumed.Epoch >= version.Epoch {
 			break
 		}
-		version = issuer.GetResumePoint().Version
+		version = resumed
 	}
 	return ancestry
 }
@@ -35,12 +38,12 @@ func (t *Task) descendsFrom(version, ancestor Version) bool {
 }
 
 // checkPoints checks that the revision's recovery points continue its checkpoint, and
-// that a new one comes from the current instance and has the copies that it names.
+// that a new one comes from the last instance and has the copies that it names.
 func (t *taskChecker) checkPoints(previous, revision *Revision) {
 	at, ancestor := revision.Received, revision.Checkpoint.Version
 	for _, point := range revision.Points {
 		isNew := !previous.hasPoint(point.Version)
-		if isNew && (!previous.IsStarted() || point.Epoch != previous.Epoch) {
+		if isNew && (!previous.IsStarted() || point.Epoch != previous.Epoch) && !t.isFencedEpoch(revision, point.Epoch) {
 			t.report(RuleStaleCommit, at, "recovery point %v was recorded in state %s under epoch %d", point.Version, previous.State, previous.Epoch)
 		} else if point.Version == ancestor || !t.descendsFrom(point.Version, ancestor) {
 			t.report(RuleWrongResume, at, "recovery point %v does not descend from %v", point.Version, ancestor)

@@ -57,6 +57,12 @@ func TestCheckFollowsBranchesOfRecoveryPoints(t *testing.T) {
 			finished.OutputCount, finished.NewOutputs = 2, finished.NewOutputs[1:]
 			f.fenceFirstInstance()
 		}, ""},
+		"the point is recorded after the fence": {(*fixture).fenceFirstInstance, ""},
+		"the point is recorded after the next start": {func(f *fixture) {
+			f.acknowledgePoint()
+			late := f.getJob(3)
+			late.Checkpoint, late.Points, f.getJob(2).Points = f.getJob(2).Checkpoint, f.getJob(2).Points, nil
+		}, RuleStaleCommit},
 		"the point is acknowledged later":           {func(f *fixture) { f.acknowledgePoint("p0-c0", "p0-c1", "p1-c0") }, ""},
 		"the point is acknowledged with two copies": {func(f *fixture) { f.acknowledgePoint("p0-c0", "p1-c0") }, RuleInsufficientCopies},
 		"a discarded point is acknowledged": {func(f *fixture) {

@@ -26,8 +26,7 @@ func (t *taskChecker) checkEndedJob(previous, revision *Revision) {
 
 // checkHandoff checks that a move fences its source only with a version that the source saved for it (P3).
 func (t *taskChecker) checkHandoff(previous, revision *Revision) {
-	isTransfer := previous.IsStarted() && revision.IsStarted() && revision.Cell != previous.Cell
-	if version := revision.GetResumePoint().Version; isTransfer && !previous.GetResumePoint().precedes(version) && !t.IsHandoffWithoutState(previous, revision) {
+	if version := revision.GetResumePoint().Version; t.isTransfer(previous, revision) && !previous.GetResumePoint().precedes(version) && !t.IsHandoffWithoutState(previous, revision) {
 		t.report(RuleWorkDiscarded, revision.Received, "the job moved from %s to %s with the old version %v, expected a final one", previous.Cell, revision.Cell, version)
 	}
 }
@@ -39,7 +38,7 @@ func (t *taskChecker) checkCollection(previous, revision *Revision) {
 		return
 	}
 	for _, earlier := range slices.Backward(t.Revisions) {
-		if !earlier.IsStarted() || earlier.Epoch >= revision.Epoch {
+		if !earlier.IsStarted() || earlier.Epoch >= revision.Epoch || t.isCollecting(earlier) && t.isCellOfDispatch(earlier) {
 			continue
 		}
 		if earlier.Cell != previous.Cell && earlier.Grants.Partner != previous.Cell {
@@ -47,9 +46,7 @@ func (t *taskChecker) checkCollection(previous, revision *Revision) {
 				revision.Epoch, previous.Cell, earlier.Epoch, earlier.Cell)
 			return
 		}
-		if findFirst(t.Events, func(event *JobEvent) bool {
-			return event.Kind == JobExited && event.Epoch == earlier.Epoch && event.ExitCode == 0
-		}) != nil {
+		if t.hasEvent(JobExited, earlier.Epoch) || t.hasEvent(JobExited, earlier.Grants.ResetEpoch) || t.hasEvent(JobExited, earlier.Grants.HandoffEpoch) {
 			return
 		}
 	}

@@ -35,6 +35,10 @@ func (p *Planner) resolveDispatch(now int64, cellName string, report *ledgerpb.C
 		p.liveness.AwaitPartner(now, old)
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_CONFLICT, "the partner %q of task %d has yet to report", old.Dispatch.Partner, old.Id)
 	}
+	if claim.HasResult && ledger.HasJobExited(old) && p.hasReported(now, old.Cell) && !ledger.IsQuarantined(p.state.Cell(old.Cell).Record) {
+		// An adoption would leave one of the two copies, and the task's cell may yet fail to deliver its own.
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_CONFLICT, "cell %q is delivering the result of task %d", old.Cell, old.Id)
+	}
 	if isRelease && claim.ResumePoint == nil {
 		task := p.liveness.RestartLostInstance(now, old, p.state.Cell(cellName).Record.Agent)
 		return p.committer.CommitResult(p.committer.NewTransaction(now, task), commit.EmptyResult)
@@ -45,10 +49,10 @@ func (p *Planner) resolveDispatch(now int64, cellName string, report *ledgerpb.C
 		if !report.LastPoint.GetIsRecoveryPoint() || !p.replicas.AddClaimedPoint(transaction, task, report.LastPoint, cellName) {
 			p.replicas.AddClaimedPoint(transaction, task, claim.ResumePoint, cellName)
 		}
-		return p.restartTask(transaction, task)
+		return p.restartTask(transaction, task, cellName)
 	}
 	if hasResult := claim.HasResult && report.HasJobEnded; !hasResult && !p.replicas.AddClaimedPoint(transaction, task, claim.ResumePoint, cellName) {
-		return p.restartTask(transaction, task)
+		return p.restartTask(transaction, task, cellName)
 	}
 	p.adoptInstance(now, task, cellName, report)
 	result := p.committer.CommitResult(transaction, commit.EmptyResult)
@@ -112,12 +116,15 @@ func (p *Planner) restartLostClaim(now int64, old *ledgerpb.Task, report *ledger
 	task := lifecycle.CopyTask(old)
 	transaction := p.committer.NewTransaction(now, task)
 	p.replicas.AddClaimedPoint(transaction, task, report.LastPoint, task.Cell)
-	return p.restartTask(transaction, task)
+	return p.restartTask(transaction, task, task.Cell)
 }
 
-// restartTask commits transaction with a fence of its task, a new record.
-func (p *Planner) restartTask(transaction *ledgerpb.Transaction, task *ledgerpb.Task) *ledgerpb.Result {
-	lifecycle.ReleaseCell(transaction.Time, task)
+// restartTask commits transaction with a fence of task, a new record whose claim by the named cell is not adopted or is lost.
+func (p *Planner) restartTask(transaction *ledgerpb.Transaction, task *ledgerpb.Task, cellName string) *ledgerpb.Result {
+	hasLostResult := ledger.HasJobExited(task) && cellName == task.Cell
+	if lifecycle.ReleaseCell(transaction.Time, task); hasLostResult {
+		task.FencedInstance = nil
+	}
 	p.DecideOrReject(transaction.Time, task, umbrav1.ReasonCode_REASON_CODE_INSTANCE_RESTARTED)
 	return p.committer.CommitResult(transaction, commit.EmptyResult)
 }

@@ -129,7 +129,7 @@ func TestAwaitedResultEndsInRejection(t *testing.T) {
 		},
 		"the platform returns without the cell": func(d *dataPlane, _ *pb.Task) {
 			delete(d.silent, "p0-c1")
-			d.advance(30 * second)
+			d.advance(liveness.ResetTimeout)
 		},
 		"the wait times out": func(d *dataPlane, _ *pb.Task) {
 			d.now += liveness.ResultTimeout

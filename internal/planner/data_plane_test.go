@@ -490,7 +490,7 @@ func TestFenceAfterDeadlineRejectsWithoutDeferring(t *testing.T) {
 	d.planner.TakeChanges()
 
 	d.silent["p0-c0"] = true
-	d.advance(liveness.DefaultCellTimeout + second)
+	d.advance(liveness.DefaultCellTimeout + liveness.ResetTimeout + 30*second)
 
 	var outcomes []umbrav1.Outcome
 	for _, change := range d.planner.TakeChanges() {
@@ -498,8 +498,8 @@ func TestFenceAfterDeadlineRejectsWithoutDeferring(t *testing.T) {
 			outcomes = append(outcomes, task.Decision.Outcome)
 		}
 	}
-	if !slices.Equal(outcomes, []umbrav1.Outcome{umbrav1.Outcome_OUTCOME_REJECTED}) {
-		t.Errorf("outcomes of task %d = %v, expected only a rejection", id, outcomes)
+	if !slices.Equal(outcomes, []umbrav1.Outcome{umbrav1.Outcome_OUTCOME_ACCEPTED, umbrav1.Outcome_OUTCOME_REJECTED}) {
+		t.Errorf("outcomes of task %d = %v, expected only the wait for its result and a rejection", id, outcomes)
 	}
 }
 

@@ -18,11 +18,10 @@ type contactReport struct {
 	points []*ledgerpb.CheckpointReport
 }
 
-// AnnounceContactReport returns the value of Registration.AnnouncesContactReport.
+// AnnounceContactReport returns the value of Registration.AnnouncesContactReport. A registration may arrive a whole gap
+// after this call, so only a cell that can start and take over no job until then announces none.
 func (c *Cell) AnnounceContactReport() bool {
-	c.contact.isAnnounced = len(c.contact.points) > 0 || slices.ContainsFunc(c.jobs.all, func(j *job) bool {
-		return j.claim != nil || j.hasEnded || j.savedPoint != nil || ledger.GetDispatch(j.record) != nil
-	})
+	c.contact.isAnnounced = c.hasSchedule || len(c.jobs.all) > 0
 	return c.contact.isAnnounced
 }
 

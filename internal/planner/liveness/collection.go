@@ -134,8 +134,7 @@ func (m *Monitor) mayReturnResult(now int64, task *ledgerpb.Task, fenced *ledger
 	case !fenced.HasExited && !ledger.IsCollecting(m.state.Task(task.Id)) && m.getLastAcknowledgement(cell.Name) >= fenced.StoppedAt+exitReportDelay:
 		return false // The cell has stopped the job, and would have reported an earlier exit.
 	}
-	mayBeReset := (fenced.HasExited || record.IsSilentSinceGap) && m.mayBeInReset(now, cell, fenced)
-	return mayBeReset || m.isLinkSuspected(now, cell) || m.getHeartbeatAge(now, cell) < m.getCellTimeout()
+	return m.mayBeInReset(now, cell, fenced) || m.isLinkSuspected(now, cell) || m.getHeartbeatAge(now, cell) < m.getCellTimeout()
 }
 
 // isLinkSuspected reports whether the ground link explains the silence of cell: it is down, has only just returned, or is slow.

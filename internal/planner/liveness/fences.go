@@ -52,8 +52,7 @@ func (m *Monitor) describeFence(now int64, task *ledgerpb.Task) *ledgerpb.Fenced
 	if ledger.GetDispatch(old) == nil || ledger.IsCollecting(old) {
 		return fenced
 	}
-	partner := m.state.Cell(fenced.Partner)
-	if partner == nil || lifecycle.IsConnected(m.state, old.Cell) && m.HasReported(now, old.Cell) && partner.Record.Liveness != ledgerpb.Liveness_LIVENESS_LOST {
+	if m.state.Cell(fenced.Partner) == nil || lifecycle.IsConnected(m.state, old.Cell) && m.HasReported(now, old.Cell) {
 		fenced.Partner, fenced.PartnerEpoch = "", 0
 	}
 	for _, name := range ledger.ListFencedCells(fenced) {

@@ -176,6 +176,9 @@ func (m *Manager) resolveResumePoint(now int64, task *ledgerpb.Task, object *led
 		} else if ledger.HasData(object.Content) && !m.hasConnectedHolder(object) {
 			return
 		}
+		if m.areAllowedPlatformsSilent(task) {
+			return // No instance could start from fallback either.
+		}
 		if task.Recovery.WaitUntil == 0 {
 			lifecycle.EditRecovery(task).WaitUntil = now + computeResetWait(now, task, fallback)
 		}
@@ -187,6 +190,13 @@ func (m *Manager) resolveResumePoint(now int64, task *ledgerpb.Task, object *led
 	lifecycle.ReleaseCell(now, task)
 	lifecycle.RewindProgress(now, task)
 	m.planner.DecideOrReject(now, task, umbrav1.ReasonCode_REASON_CODE_CELL_LOST)
+}
+
+// areAllowedPlatformsSilent reports whether the task is restricted to platforms of which no cell is connected.
+func (m *Manager) areAllowedPlatformsSilent(task *ledgerpb.Task) bool {
+	isConnected := func(cell *ledger.Cell) bool { return lifecycle.IsConnected(m.state, cell.Name) }
+	hasConnectedCell := func(platform string) bool { return slices.ContainsFunc(m.ListCellsOn(platform), isConnected) }
+	return len(task.Spec.Platforms) > 0 && !slices.ContainsFunc(task.Spec.Platforms, hasConnectedCell)
 }
 
 // resumeAfterReset places the tasks that have waited for a point on cell, if it has returned.

@@ -1,0 +1,115 @@
+package core_test
+
+import (
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-orbital/umbra/internal/agent/core"
+	"github.com/kobalt-orbital/umbra/internal/driver"
+	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// register is connect after a registration that announces a ContactReport, which it returns.
+func (h *harness) register(records ...proto.Message) *pb.ContactReport {
+	h.Helper()
+	if !h.cell.AnnounceContactReport() {
+		h.Fatal("AnnounceContactReport() = false, expected true")
+	}
+	h.reports = nil
+	h.connect(records...)
+	if len(h.reports) == 0 || h.reports[0].GetContact() == nil {
+		h.Fatalf("reports = %v, expected the first to be a ContactReport", h.reports)
+	}
+	return takeReport(h, (*pb.Report).GetContact)
+}
+
+// resumeAfterReset returns a cell whose job runs under the grant 2, and its stored records.
+func resumeAfterReset(t *testing.T) (*harness, *pb.Task, *pb.Object) {
+	h, _, schedule := startGrantedJob(t)
+	h.saveLocalPoint(1)
+	h = h.restart(schedule)
+	h.complete(core.OperationSync, core.Result{})
+	h.complete(core.OperationStart, core.Result{})
+	return h, schedule.Tasks[0], schedule.Objects[0]
+}
+
+func TestContactReportListsAJobThatBackfillHasStarted(t *testing.T) {
+	task := newDispatchedTask(1, hour)
+	h := newHarness(t, task)
+	h.disconnect()
+	h.elapse(second)
+
+	if report := h.register(task); len(report.Started) != 1 || report.Started[0].WorkDone == 0 {
+		t.Errorf("report = %v, expected the start of task 1 and its work", report)
+	}
+}
+
+func TestClaimIsRepeatedOnlyAfterTheContactReportIsAnswered(t *testing.T) {
+	h, task, object := resumeAfterReset(t)
+	if report := h.register(task, object); len(report.Claims) != 1 || report.Claims[0].Claim.Epoch != 2 {
+		t.Fatalf("report = %v, expected the claim of epoch 2", report)
+	}
+	h.elapse(10 * second)
+	takeReport(h, (*pb.Report).GetContact)
+	if claims := takeReports(h, (*pb.Report).GetClaim); len(claims) > 0 {
+		t.Fatalf("claims = %v, expected none", claims)
+	}
+
+	for number := range h.lastNumber {
+		h.cell.ApplyResult(h.now, number+1)
+	}
+	h.cell.Advance(h.now)
+
+	takeReport(h, (*pb.Report).GetClaim)
+}
+
+func TestPointOfAFencedInstanceIsReportedUntilItIsAnswered(t *testing.T) {
+	h, _, _ := startGrantedJob(t)
+	h.saveLocalPoint(1)
+
+	for range 2 {
+		if report := h.register(); len(report.Points) != 1 || report.Points[0].Instance.Epoch != 1 {
+			t.Fatalf("report = %v, expected the point of epoch 1", report)
+		}
+		h.disconnect()
+	}
+}
+
+func TestSuccessOfAFencedClaimIsKeptAndOffered(t *testing.T) {
+	h, _, _ := resumeAfterReset(t)
+	h.cell.NotifyExit(h.now, 1, 2, driver.Exit{})
+	h.cell.Advance(h.now)
+	h.capture(core.PurposeResult)
+
+	report := h.register()
+
+	if len(report.Ended) != 1 || report.Ended[0].Epoch != 2 || takeReport(h, (*pb.Report).GetJobEnd).Instance.Epoch != 2 {
+		t.Errorf("report = %v, expected the end of epoch 2, and then its offer", report)
+	}
+	h.expectNoOperation(core.OperationStop)
+	h.expectNoOperation(core.OperationDelete)
+}
+
+func TestCellReleasesALostInstanceThatAwaitsItsPartner(t *testing.T) {
+	task := newTask(1, 100*watt, hour)
+	task.Dispatch = &pb.Dispatch{Epoch: 1, ResetEpoch: 2, Partner: "a", AwaitsPartner: true}
+
+	h := newHarness(t, task, newObject(1, nil))
+
+	h.expectNoOperation(core.OperationStart)
+	if report := takeReport(h, (*pb.Report).GetClaim); report.Claim.Epoch != 0 || report.Claim.ResumePoint != nil {
+		t.Errorf("report = %v, expected a release without a resume point", report)
+	}
+}
+
+func TestJobIsNotHandedOffToARevokedPartner(t *testing.T) {
+	h, task, _ := startGrantedJob(t)
+	task.Dispatch.PartnerRevokedAt = 1
+
+	h.degrade()
+
+	h.expectNoOperation(core.OperationReplicate)
+	h.expectNoOperation(core.OperationOffer)
+	h.expectPower(100 * watt)
+}
