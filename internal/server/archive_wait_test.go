@@ -53,6 +53,9 @@ func TestRareCallReturnsOnlyOnceItIsArchived(t *testing.T) {
 	ctx := t.Context()
 
 	c.requireArchived(archiver.Directory, 0, func() error {
+		return getError(c.operator.Tenants.SetQuota(ctx, &umbrav1.SetQuotaRequest{Tenant: "other", Quota: &umbrav1.Quota{}}))
+	})
+	c.requireArchived(archiver.Directory, 0, func() error {
 		return getError(c.operator.Cluster.RevokeNode(ctx, &umbrav1.RevokeNodeRequest{Role: umbrav1.NodeRole_NODE_ROLE_AGENT, Name: "stolen", Force: true}))
 	})
 	c.requireArchived(archiver.Directory, 0, func() error {
@@ -60,6 +63,9 @@ func TestRareCallReturnsOnlyOnceItIsArchived(t *testing.T) {
 	})
 	c.requireArchived(archiver.Directory, 1, func() error {
 		return getError(c.operator.Fleet.DrainCell(ctx, &umbrav1.DrainCellRequest{Cell: "p1-c0"}))
+	})
+	c.requireArchived(archiver.Directory, 0, func() error {
+		return getError(c.operator.Policy.UpdatePolicy(ctx, &umbrav1.UpdatePolicyRequest{Policy: &umbrav1.Policy{TaskRetention: durationpb.New(time.Hour)}}))
 	})
 
 	// No cell has an agent, so the task is rejected at each deadline.

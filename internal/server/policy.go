@@ -75,6 +75,7 @@ func callPolicyLeader[Response any](ctx context.Context, s policyClient, call fu
 	if err != nil {
 		return nil, err
 	}
+	shardclient.RecordWrite(ctx, 0)
 	return callServer(s.directoryCache, leader, func(control serverpb.ControlServiceClient) (*Response, error) {
 		return shardclient.CallShard(ctx, 0, func(ctx context.Context) (*Response, error) { return call(ctx, control) })
 	})

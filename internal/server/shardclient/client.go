@@ -80,7 +80,7 @@ func CallShard[R any](ctx context.Context, shard uint32, call func(context.Conte
 
 // ExecuteBatch returns the committed result of each command.
 func (c Client) ExecuteBatch(ctx context.Context, shard uint32, commands []*ledgerpb.Command) ([]*ledgerpb.Result, error) {
-	recordWrite(ctx, shard)
+	RecordWrite(ctx, shard)
 	return CallShard(ctx, shard, func(ctx context.Context) ([]*ledgerpb.Result, error) {
 		return c.Transport.ExecuteBatch(ctx, shard, commands)
 	})

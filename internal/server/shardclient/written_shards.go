@@ -27,7 +27,8 @@ func (w *WrittenShards) List() []uint32 {
 	return slices.Clone(w.shards)
 }
 
-func recordWrite(ctx context.Context, shard uint32) {
+// RecordWrite adds shard to the WrittenShards of ctx, if it has any. Only a write through another server needs a call.
+func RecordWrite(ctx context.Context, shard uint32) {
 	if w, isTracked := ctx.Value(writtenShardsKey{}).(*WrittenShards); isTracked {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
