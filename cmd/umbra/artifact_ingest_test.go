@@ -67,3 +67,38 @@ func TestIngestSurvivesAbsentServersAndAnAgentsCrash(t *testing.T) {
 	expectCommand(t, ingest+"--label "+strings.Repeat("k", 1000)+"=v "+downloaded, exitUsage, "labels")
 	expectCommand(t, "artifact ingest --agent-dir "+t.TempDir()+" "+downloaded, exitUsage, "not the data directory of an agent")
 }
+
+func TestDrainAndRetirementWaitForAStagedFile(t *testing.T) {
+	shape := devcluster.NewShape(2, 3)
+	shape.ServerCount = 1
+	cluster := clustertest.Start(t, shape)
+	t.Setenv("UMBRA_CONFIG", cluster.ConfigPath)
+	t.Setenv("UMBRA_TOKEN", "")
+	t.Setenv("UMBRA_TENANT", "")
+	agent := cluster.FindProcess("p1-c1")
+	getCell := func() *umbrav1.Cell {
+		return require.Value(cluster.Operator.Fleet.GetCell(t.Context(), &umbrav1.GetCellRequest{Cell: "p1-c1"})).Cell
+	}
+	ingestRefusedFile := func(name string) {
+		expectCommand(t, "artifact ingest --agent-dir "+agent.DataDirectory+" "+writeTestFile(t, name, strings.Repeat("x", 2_000)), 0, "Staged")
+		expectCommand(t, "cell drain p1-c1", 0, "is draining")
+		require.WaitUntil(t, "the drain names the file", func() bool {
+			cell := getCell()
+			if cell.SafeToSwitchOff {
+				t.Fatalf("cell = %v, expected it to keep the staged file", cell)
+			}
+			return slices.ContainsFunc(cell.DrainBlockers, func(blocker string) bool { return strings.HasPrefix(blocker, "1 files in cells/p1-c1/ingest") })
+		})
+	}
+	expectCommand(t, "tenant set-quota "+developmentTenant+" --storage 1kB", 0)
+
+	ingestRefusedFile("first")
+	require.NoError(t, require.Value(spool.ListEntries(agent.DataDirectory, "p1-c1"))[0].Remove())
+	expectCommand(t, "cell drain p1-c1 --wait", 0, "is drained")
+	ingestRefusedFile("second")
+
+	agent.Kill()
+	require.WaitUntil(t, "the cell is lost", func() bool { return getCell().State == umbrav1.CellState_CELL_STATE_LOST })
+	expectCommand(t, "cell retire p1-c1", exitFailure, "not artifacts yet")
+	expectCommand(t, "cell retire p1-c1 --discard-staged-files", 0, "is retired")
+}

@@ -268,12 +268,20 @@ func newCellMaintenanceCommand() *cobra.Command {
 }
 
 func newCellRetireCommand() *cobra.Command {
-	return &cobra.Command{
+	request := &umbrav1.RetireCellRequest{}
+	command := &cobra.Command{
 		Use: "retire CELL", Short: "Forget a dead cell once its jobs and copies are elsewhere", Example: "  umbra cell drain p0-c3 --wait\n  umbra cell retire p0-c3",
 		Args: cobra.ExactArgs(1), ValidArgsFunction: completeCellNames,
 		RunE: runConnected(connectAsOperator, func(command *cobra.Command, cluster *connection, arguments []string) error {
-			response, err := cluster.Fleet.RetireCell(command.Context(), &umbrav1.RetireCellRequest{Cell: arguments[0]})
+			request.Cell = arguments[0]
+			response, err := cluster.Fleet.RetireCell(command.Context(), request)
 			return printOutcome(command, response, err, "%s is retired.", arguments[0])
 		}),
 	}
+	addDiscardStagedFilesFlag(command, &request.DiscardStagedFiles)
+	return command
+}
+
+func addDiscardStagedFilesFlag(command *cobra.Command, value *bool) {
+	command.Flags().BoolVar(value, "discard-staged-files", false, "give up the ingested files that are not artifacts yet, on a cell that will never return")
 }

@@ -149,12 +149,16 @@ func newDrainPlatformCommand() *cobra.Command {
 }
 
 func newRetirePlatformCommand() *cobra.Command {
-	return &cobra.Command{
+	request := &umbrav1.RetirePlatformRequest{}
+	command := &cobra.Command{
 		Use: "retire-platform PLATFORM", Short: "Forget a drained platform whose agents and telemetry have stopped", Args: cobra.ExactArgs(1),
 		Example: "  umbra cluster retire-platform p3",
 		RunE: runConnected(connectAsOperator, func(command *cobra.Command, cluster *connection, arguments []string) error {
-			response, err := cluster.Cluster.RetirePlatform(command.Context(), &umbrav1.RetirePlatformRequest{Platform: arguments[0]})
+			request.Platform = arguments[0]
+			response, err := cluster.Cluster.RetirePlatform(command.Context(), request)
 			return printOutcome(command, response, err, "Retired %s.", arguments[0])
 		}),
 	}
+	addDiscardStagedFilesFlag(command, &request.DiscardStagedFiles)
+	return command
 }

@@ -40,11 +40,7 @@ func (a *agent) runIngests() {
 	slots := make(chan struct{}, maxConcurrentIngests)
 	for a.ctx.Err() == nil {
 		for _, c := range a.cells {
-			entries, err := spool.ListEntries(a.DataDirectory, c.name)
-			if err != nil {
-				a.Logger.Debug("reading the spool failed", "cell", c.name, "error", err)
-			}
-			for _, entry := range entries {
+			for _, entry := range c.scanSpool() {
 				if _, isInProgress := attempts.LoadOrStore(entry, true); !isInProgress {
 					a.goroutines.Go(func() {
 						defer attempts.Delete(entry)
@@ -55,6 +51,22 @@ func (a *agent) runIngests() {
 		}
 		wait.Sleep(a.ctx, max(spoolPollInterval, time.Duration(len(a.cells))*spoolPollIntervalPerCell))
 	}
+}
+
+// scanSpool returns the entries of the cell's spool, and has their number reported.
+func (c *cell) scanSpool() []spool.Entry {
+	c.mutex.Lock()
+	isDraining := c.core.IsDraining()
+	c.mutex.Unlock()
+	entries, err := spool.ListEntries(c.agent.DataDirectory, c.name)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		c.agent.Logger.Debug("reading the spool failed", "cell", c.name, "error", err)
+		return entries
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.core.RecordSpool(c.agent.getTime(), len(entries), isDraining)
+	return entries
 }
 
 // attemptIngest removes entry once its artifact is complete, or records a refusal. After any other error it returns when the next attempt is due.

@@ -333,6 +333,8 @@ func (p *Planner) executeReport(now int64, report *ledgerpb.Report) *ledgerpb.Re
 		return p.reconcileInventory(now, report.Cell, kind.Inventory)
 	case *ledgerpb.Report_Sensor:
 		return p.liveness.RecordSensorLoss(now, report.Cell, kind.Sensor.GetLost())
+	case *ledgerpb.Report_Spool:
+		return p.liveness.RecordSpool(now, report.Cell, kind.Spool)
 	case *ledgerpb.Report_Overhead:
 		return p.recordOverhead(now, report.Cell, kind.Overhead)
 	case *ledgerpb.Report_Draw:

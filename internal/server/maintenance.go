@@ -61,7 +61,19 @@ func (s *fleetService) RetireCell(ctx context.Context, request *umbrav1.RetireCe
 		return nil, err
 	} else if result.Cells[0].Record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED {
 		return nil, status.Errorf(codes.FailedPrecondition, "cell %s is connected, and its agent would register it again; drain it and stop the agent first", request.Cell)
+	} else if err := checkStagedFiles(result.Cells[0].Record, request.DiscardStagedFiles); err != nil {
+		return nil, err
 	}
 	_, err = s.shards.Execute(ctx, shard, &ledgerpb.Command{Audit: newOperatorAudit(ctx, request.Cell), Kind: &ledgerpb.Command_RetireCell{RetireCell: request.Cell}})
 	return &umbrav1.RetireCellResponse{}, err
+}
+
+// checkStagedFiles refuses the retirement of a cell that has reported ingested files, or that a planned gap keeps from doing so, unless mayDiscard is set.
+// Any other silent cell has been stopped or has failed.
+func checkStagedFiles(cell *ledgerpb.Cell, mayDiscard bool) error {
+	mayHaveFiles := cell.Agent.GetSpool().GetFileCount() > 0 || cell.NextContactAt != 0
+	if staged := convert.DescribeStagedFiles(cell); staged != "" && mayHaveFiles && !mayDiscard {
+		return status.Errorf(codes.FailedPrecondition, "cell %s: %s; let its agent connect, or set discard_staged_files if it will never return", cell.Name, staged)
+	}
+	return nil
 }

@@ -144,6 +144,9 @@ func (s *clusterService) RetirePlatform(ctx context.Context, request *umbrav1.Re
 		if cell.Record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED {
 			return nil, status.Errorf(codes.FailedPrecondition, "cell %s is connected, with %d jobs and %d copies; drain the platform and stop its agents first", name, cell.JobCount, cell.ObjectCount)
 		}
+		if err := checkStagedFiles(cell.Record, request.DiscardStagedFiles); err != nil {
+			return nil, err
+		}
 		commands = append(commands, &ledgerpb.Command{Audit: newOperatorAudit(ctx, "cell "+name), Kind: &ledgerpb.Command_RetireCell{RetireCell: name}})
 	}
 	if err := s.shards.ExecuteAll(ctx, shard, commands); err != nil {

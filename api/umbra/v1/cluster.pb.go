@@ -1438,10 +1438,12 @@ func (x *DrainPlatformResponse) GetCells() []string {
 }
 
 type RetirePlatformRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Platform      string                 `protobuf:"bytes,1,opt,name=platform,proto3" json:"platform,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Platform string                 `protobuf:"bytes,1,opt,name=platform,proto3" json:"platform,omitempty"`
+	// As RetireCellRequest.discard_staged_files.
+	DiscardStagedFiles bool `protobuf:"varint,2,opt,name=discard_staged_files,json=discardStagedFiles,proto3" json:"discard_staged_files,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RetirePlatformRequest) Reset() {
@@ -1479,6 +1481,13 @@ func (x *RetirePlatformRequest) GetPlatform() string {
 		return x.Platform
 	}
 	return ""
+}
+
+func (x *RetirePlatformRequest) GetDiscardStagedFiles() bool {
+	if x != nil {
+		return x.DiscardStagedFiles
+	}
+	return false
 }
 
 type RetirePlatformResponse struct {
@@ -1882,9 +1891,10 @@ const file_umbra_v1_cluster_proto_rawDesc = "" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x18\n" +
 	"\arestore\x18\x02 \x01(\bR\arestore\"-\n" +
 	"\x15DrainPlatformResponse\x12\x14\n" +
-	"\x05cells\x18\x01 \x03(\tR\x05cells\"3\n" +
+	"\x05cells\x18\x01 \x03(\tR\x05cells\"e\n" +
 	"\x15RetirePlatformRequest\x12\x1a\n" +
-	"\bplatform\x18\x01 \x01(\tR\bplatform\"\x18\n" +
+	"\bplatform\x18\x01 \x01(\tR\bplatform\x120\n" +
+	"\x14discard_staged_files\x18\x02 \x01(\bR\x12discardStagedFiles\"\x18\n" +
 	"\x16RetirePlatformResponse\"Z\n" +
 	"\x16RotateAuthorityRequest\x12*\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x16.umbra.v1.RotationStepR\x04step\x12\x14\n" +

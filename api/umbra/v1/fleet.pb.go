@@ -1103,10 +1103,12 @@ func (*CordonCellResponse) Descriptor() ([]byte, []int) {
 }
 
 type RetireCellRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cell          string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cell  string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	// Retire the cell even if it may have ingested files that are not artifacts yet.
+	DiscardStagedFiles bool `protobuf:"varint,2,opt,name=discard_staged_files,json=discardStagedFiles,proto3" json:"discard_staged_files,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RetireCellRequest) Reset() {
@@ -1144,6 +1146,13 @@ func (x *RetireCellRequest) GetCell() string {
 		return x.Cell
 	}
 	return ""
+}
+
+func (x *RetireCellRequest) GetDiscardStagedFiles() bool {
+	if x != nil {
+		return x.DiscardStagedFiles
+	}
+	return false
 }
 
 type RetireCellResponse struct {
@@ -1494,9 +1503,10 @@ const file_umbra_v1_fleet_proto_rawDesc = "" +
 	"\x13RestoreCellResponse\"'\n" +
 	"\x11CordonCellRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\"\x14\n" +
-	"\x12CordonCellResponse\"'\n" +
+	"\x12CordonCellResponse\"Y\n" +
 	"\x11RetireCellRequest\x12\x12\n" +
-	"\x04cell\x18\x01 \x01(\tR\x04cell\"\x14\n" +
+	"\x04cell\x18\x01 \x01(\tR\x04cell\x120\n" +
+	"\x14discard_staged_files\x18\x02 \x01(\bR\x12discardStagedFiles\"\x14\n" +
 	"\x12RetireCellResponse\"s\n" +
 	"\x11MaintenanceWindow\x120\n" +
 	"\x05start\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12,\n" +

@@ -462,9 +462,9 @@ class Client:
         """End a cordon or a drain."""
         self._transport.call("FleetService/RestoreCell", {"cell": cell})
 
-    def retire_cell(self, cell: str) -> None:
-        """Remove a dead cell from the fleet."""
-        self._transport.call("FleetService/RetireCell", {"cell": cell})
+    def retire_cell(self, cell: str, *, discard_staged_files: bool = False) -> None:
+        """Remove a dead cell from the fleet. discard_staged_files gives up its unfinished ingests."""
+        self._transport.call("FleetService/RetireCell", {"cell": cell, "discardStagedFiles": discard_staged_files})
 
     def schedule_maintenance(self, cell: str, start: datetime | timedelta, end: datetime | timedelta) -> None:
         """Book a window in which the cell runs no job. A timedelta counts from now."""

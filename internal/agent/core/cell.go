@@ -89,10 +89,12 @@ type Cell struct {
 	contact       contactReport
 	sensor        sensorStatus
 	recordedAgent *ledgerpb.Agent
-	disk          diskWatchdog
-	store         store
-	inventory     inventory
-	history       historyCache
+	// spoolReportedAt is the time of the last report of the spool, or 0.
+	spoolReportedAt int64
+	disk            diskWatchdog
+	store           store
+	inventory       inventory
+	history         historyCache
 }
 
 // NewCell returns a cell without a schedule or a reading. It runs nothing until it has both.

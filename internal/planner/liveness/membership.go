@@ -69,6 +69,7 @@ func (m *Monitor) connectCell(now int64, registration *ledgerpb.Registration) *l
 	if previous != nil && agent != nil { // Only reports change these.
 		agent = proto.CloneOf(agent)
 		agent.SensorLost, agent.OverheadPower, agent.OverheadHeat = previous.SensorLost, previous.OverheadPower, previous.OverheadHeat
+		agent.Spool = previous.Spool
 	}
 	liveness := ledgerpb.Liveness_LIVENESS_CONNECTED
 	if registration.AwaitsSchedule && record.Liveness != liveness {
@@ -206,6 +207,7 @@ func (m *Monitor) DrainCell(now int64, command *ledgerpb.DrainCommand) *ledgerpb
 		}
 	}
 	record.Draining, record.DrainsForMaintenance = command.Draining, false
+	requestSpoolCount(record)
 	return m.committer.CommitCell(now, record)
 }
 

@@ -83,7 +83,7 @@ func SummarizeCell(summary *shardpb.CellSummary, shard uint32, page *shardpb.Que
 	cell.JobCount, cell.CopyCount, cell.MoveCount = summary.JobCount, summary.ObjectCount, summary.MoveCount
 	cell.MissingCopyCount = summary.MissingCopyCount
 	// During a reconciliation, the cell may hold versions that CopyCount lacks.
-	cell.SafeToSwitchOff = cell.Draining && !page.Reconciling && cell.JobCount+cell.CopyCount+cell.MoveCount == 0
+	cell.SafeToSwitchOff = cell.Draining && !page.Reconciling && cell.JobCount+cell.CopyCount+cell.MoveCount == 0 && DescribeStagedFiles(summary.Record) == ""
 	cell.OutOfContact = toAPIGap(summary.GapStart, summary.GapEnd)
 	cell.SlowedJobCount = summary.SlowedJobCount
 	cell.CellRiskWattHours = float64(summary.CellRiskWork) / microjoulesPerWattHour
@@ -154,6 +154,9 @@ func ListDrainBlockers(cell *ledgerpb.Cell, tasks []*ledgerpb.Task, objects []*l
 	}
 	if cell.Liveness != ledgerpb.Liveness_LIVENESS_CONNECTED && len(tasks)+len(objects) > 0 {
 		blockers = append(blockers, "the cell's agent is not connected")
+	}
+	if staged := DescribeStagedFiles(cell); staged != "" {
+		blockers = append(blockers, staged)
 	}
 	queuedCount, unreplacedCount := 0, 0
 	for _, task := range tasks {
