@@ -148,6 +148,13 @@ func (u *unaryCall) awaitAnswer(ctx context.Context) (proto.Message, error) {
 			if code := status.Code(ended.err); code == codes.DeadlineExceeded || code == codes.Canceled {
 				return nil, u.explainInterruption(ended.err)
 			}
+			if ended.err == nil && hasUnavailableResult(ended.response) {
+				// The caller resends those requests, which must not return to a server that may be cut off from its peers.
+				u.client.recordRouteFailure(u.route, ended.server)
+				ended.server.answeredAt.Store(u.pool.readClock())
+				u.pool.addResendCredits(creditsPerAnswer)
+				return ended.response, nil
+			}
 			if !IsRetryable(ended.err) {
 				u.route.recordAnswer(ended.server)
 				u.pool.recordAnswer(ended.server, ended.trailer)

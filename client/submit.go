@@ -130,6 +130,12 @@ func convertResult(result *umbrav1.SubmitResult) SubmitResult {
 	return SubmitResult{Task: result.Task}
 }
 
+// hasUnavailableResult reports whether response is that of a batch in which a request has failed with codes.Unavailable.
+func hasUnavailableResult(response proto.Message) bool {
+	batch, _ := response.(*umbrav1.SubmitTasksResponse)
+	return slices.ContainsFunc(batch.GetResults(), func(result *umbrav1.SubmitResult) bool { return codes.Code(result.ErrorCode) == codes.Unavailable })
+}
+
 // submitBatch fills results at indexes, resending the requests whose result is retryable.
 func (b *bulkSubmission) submitBatch(ctx context.Context, indexes []int) error {
 	requests, results, batchSize := b.requests, b.results, len(indexes)
