@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -121,17 +122,25 @@ func (n *nodeInventory) requireRevision(names []string, revision uint64, code co
 	return status.Errorf(code, "%d nodes have not %s, among them %s; nodes check once a minute", len(lagging), action, strings.Join(lagging[:min(len(lagging), 5)], ", "))
 }
 
-// checkNodesKnowServers fails unless each cell that may run, and each hardware node with valid telemetry, has the address of one of current's servers that answers.
+// checkNodesKnowServers fails unless each cell that may run, and each hardware node with valid telemetry, has the addresses of more of
+// current's answering servers than a shard can lose. A node learns further addresses only from a server that it knows.
 func (s *clusterService) checkNodesKnowServers(ctx context.Context, current directory.Directory) error {
 	nodes, err := s.collectNodes(ctx, current)
 	if err != nil {
 		return err
 	}
-	firstJoinRevision := uint64(math.MaxUint64)
+	var joinRevisions []uint64
 	for _, answer := range s.listStatuses(ctx, &serverpb.GetStatusRequest{}) {
 		if answer.err == nil && current.FindServer(answer.name) != nil {
-			firstJoinRevision = min(firstJoinRevision, nodes.enrolledRevisions[pki.Identity{Role: pki.RoleServer, Name: answer.name}.String()])
+			joinRevisions = append(joinRevisions, nodes.enrolledRevisions[pki.Identity{Role: pki.RoleServer, Name: answer.name}.String()])
 		}
+	}
+	requiredCount, requiredRevision := 1, uint64(math.MaxUint64)
+	for _, layout := range current.Shards {
+		requiredCount = max(requiredCount, (len(layout.Replicas)+1)/2)
+	}
+	if slices.Sort(joinRevisions); len(joinRevisions) > 0 {
+		requiredRevision = joinRevisions[min(requiredCount, len(joinRevisions))-1]
 	}
 	var running []string
 	for name, mayRun := range nodes.mayCellRun {
@@ -144,5 +153,5 @@ func (s *clusterService) checkNodesKnowServers(ctx context.Context, current dire
 			running = append(running, name)
 		}
 	}
-	return nodes.requireRevision(running, firstJoinRevision, codes.Unavailable, "yet learned the address of a server that would remain")
+	return nodes.requireRevision(running, requiredRevision, codes.Unavailable, fmt.Sprintf("yet learned the addresses of %d of the servers that would remain", requiredCount))
 }

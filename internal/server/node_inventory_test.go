@@ -128,3 +128,24 @@ func TestLastServerThatANodeKnowsIsNotRemoved(t *testing.T) {
 	require.WaitUntil(t, "the node has made a check", func() bool { return enroll.Renew(ctx, credentials, new(net.Dialer).DialContext) == nil })
 	requireCode(t, codes.OK, c.operator.RemoveServer(ctx, "s0", ""))
 }
+
+func TestRemovalLeavesANodeEnoughServersToSurviveAFailure(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 3, provision.Options{}), t.Context()
+	credentials := c.publishAsHardware("publisher")
+	c.joinServer("s3")
+	c.joinServer("s4")
+	require.NoError(t, c.operator.RemoveServer(ctx, "s1", "s3"))
+	require.NoError(t, c.operator.SetReplicas(ctx, 0, []string{"s0", "s3", "s4"}))
+	operator := c.newCaller("operator")
+
+	var err error
+	require.WaitUntil(t, "the removal succeeds or names the node", func() bool {
+		_, err = umbrav1.NewClusterServiceClient(operator.connection).RemoveServer(ctx, &umbrav1.RemoveServerRequest{Server: "s2"}, client.NewTokenOption(operator.token))
+		return err == nil || strings.Contains(err.Error(), "hardware/publisher")
+	})
+
+	requireCode(t, codes.Unavailable, err)
+	require.WaitUntil(t, "the node has made a check", func() bool { return enroll.Renew(ctx, credentials, new(net.Dialer).DialContext) == nil })
+	require.NoError(t, c.operator.RemoveServer(ctx, "s2", ""))
+}
