@@ -155,3 +155,27 @@ func newRescueTokenCommand() *cobra.Command {
 	}
 	return command
 }
+
+func newRescueServerCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "rescue-server NAME", Short: "Write new credentials for server NAME, on another server's host, while no quorum can let it join", Args: cobra.ExactArgs(1),
+		Example: "  umbra cluster rescue-server e --credentials-dir /var/lib/umbra/credentials --output e-credentials",
+	}
+	credentialsDirectory := addCredentialsFlag(command, "`directory` of a surviving server's credentials")
+	outputDirectory := command.Flags().String("output", "", "empty or new `directory` to write (required)")
+	cobra.CheckErr(command.MarkFlagRequired("output"))
+	hosts := command.Flags().StringSlice("host", nil, "further DNS `names` or IP addresses of the server")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		cluster, err := provision.OpenCluster(*credentialsDirectory)
+		if err != nil {
+			return err
+		}
+		if err := cluster.ReissueServerCredentials(*outputDirectory, arguments[0], *hosts); err != nil {
+			return err
+		}
+		return printResult(command, map[string]any{"server": arguments[0], "credentialsDirectory": *outputDirectory}, func(rows *table) {
+			rows.addRow("Move " + *outputDirectory + " to the host of " + arguments[0] + ", keep no other copy, and start that server on it with an empty data directory.")
+		})
+	}
+	return command
+}

@@ -42,6 +42,10 @@ var (
 
 func (s *clusterService) CreateJoinToken(ctx context.Context, request *umbrav1.CreateJoinTokenRequest) (*umbrav1.CreateJoinTokenResponse, error) {
 	if _, err := s.readDirectory(ctx); err != nil {
+		if request.Role == umbrav1.NodeRole_NODE_ROLE_SERVER && s.loadView().FindServer(request.Name) != nil {
+			err = status.Errorf(status.Code(err), "%s; if the election waits for server %s, `umbra cluster rescue-server` writes its credentials without a quorum",
+				status.Convert(err).Message(), request.Name)
+		}
 		return nil, err
 	}
 	current := s.loadView()

@@ -133,6 +133,36 @@ func TestInstallationFromTheCommandLine(t *testing.T) {
 	}
 }
 
+func TestServerThatLostItsCredentialsCompletesTheElection(t *testing.T) {
+	t.Parallel()
+	i := installation{t, clustertest.BuildBinary(t), t.TempDir()}
+	startServer := func(name string) func() {
+		return i.startProcess("server --credentials-dir umbra/%s/credentials --data-dir umbra/%[1]s/data", name)
+	}
+	i.runCommand("", "cluster init --output umbra a=%s b=%s c=%s", reserveAddress(), reserveAddress(), reserveAddress())
+	stops := []func(){startServer("a"), startServer("b"), startServer("c")}
+	i.runCommand("", "token create tenant before")
+	for _, stop := range stops {
+		stop()
+	}
+	require.NoError(t, os.RemoveAll(filepath.Join(i.directory, "umbra/c")))
+	startServer("a")
+	startServer("b")
+
+	for _, arguments := range []string{"unknown --output umbra/c/credentials", "c --output umbra/b/credentials"} {
+		if i.newCommand("cluster rescue-server --credentials-dir umbra/a/credentials "+arguments).Run() == nil {
+			t.Errorf("rescue-server %s succeeded, expected a refusal", arguments)
+		}
+	}
+	i.runCommand("", "cluster rescue-server c --credentials-dir umbra/a/credentials --output umbra/c/credentials")
+	startServer("c")
+
+	i.runCommand("", "token create tenant after")
+	if tokens := i.runCommand("", "token list"); !strings.Contains(tokens, "before") {
+		t.Errorf("tokens = %q, expected the one from before the outage", tokens)
+	}
+}
+
 func waitForState(t *testing.T, tenant *client.Client, requestID string, expected umbrav1.TaskState) (task *umbrav1.Task) {
 	t.Helper()
 	require.WaitUntil(t, fmt.Sprintf("task %s is %s", requestID, expected), func() bool {

@@ -116,10 +116,30 @@ func (c *Cluster) IssueToken(role auth.Role, name string) (string, error) {
 	return c.directory.SignToken(auth.NewClaims(role, name, tenant, time.Now(), 0))
 }
 
-func (c *Cluster) initializeServer(server Server) error {
+// ReissueServerCredentials writes new credentials for a server that the cluster has already to the empty
+// credentialsDirectory. Unlike a join it needs no quorum, which may wait for that server. extraHosts is as in Server.
+func (c *Cluster) ReissueServerCredentials(credentialsDirectory, name string, extraHosts []string) error {
+	known := c.directory.FindServer(name)
+	if known == nil {
+		return fmt.Errorf("the cluster has no server %q; a new server needs `umbra cluster join-token`", name)
+	}
+	if err := durable.RequireEmpty(credentialsDirectory); err != nil {
+		return err
+	}
+	if err := c.issueServerCredentials(Server{Name: name, Address: known.Address, ExtraHosts: extraHosts, CredentialsDirectory: credentialsDirectory}); err != nil {
+		return err
+	}
+	return c.directory.Save(credentialsDirectory)
+}
+
+func (c *Cluster) issueServerCredentials(server Server) error {
 	host, _, _ := net.SplitHostPort(server.Address)
-	identity := pki.Identity{Role: pki.RoleServer, Name: server.Name}
-	if _, err := c.IssueCredentials(server.CredentialsDirectory, identity, append([]string{host}, server.ExtraHosts...)...); err != nil {
+	_, err := c.IssueCredentials(server.CredentialsDirectory, pki.Identity{Role: pki.RoleServer, Name: server.Name}, append([]string{host}, server.ExtraHosts...)...)
+	return err
+}
+
+func (c *Cluster) initializeServer(server Server) error {
+	if err := c.issueServerCredentials(server); err != nil {
 		return err
 	}
 	if err := durable.CreateDirectory(server.DataDirectory); err != nil {
