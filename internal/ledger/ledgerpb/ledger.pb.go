@@ -3705,9 +3705,12 @@ type UnsavedLogs struct {
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Cell  string                 `protobuf:"bytes,2,opt,name=cell,proto3" json:"cell,omitempty"`
 	// The cell's incarnation while the instance ran.
-	Incarnation   uint64 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Incarnation uint64 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Task.failed_attempts after the instance, and Task.requeue_count. The replicas return them to a restore.
+	FailedAttempts uint32 `protobuf:"varint,4,opt,name=failed_attempts,json=failedAttempts,proto3" json:"failed_attempts,omitempty"`
+	RequeueCount   uint32 `protobuf:"varint,5,opt,name=requeue_count,json=requeueCount,proto3" json:"requeue_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *UnsavedLogs) Reset() {
@@ -3757,6 +3760,20 @@ func (x *UnsavedLogs) GetCell() string {
 func (x *UnsavedLogs) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *UnsavedLogs) GetFailedAttempts() uint32 {
+	if x != nil {
+		return x.FailedAttempts
+	}
+	return 0
+}
+
+func (x *UnsavedLogs) GetRequeueCount() uint32 {
+	if x != nil {
+		return x.RequeueCount
 	}
 	return 0
 }
@@ -5728,11 +5745,13 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x06labels\x18\x89\x04 \x03(\v2\x13.umbra.ledger.LabelR\x06labels\x12*\n" +
 	"\x10arrival_sequence\x18\x8a\x04 \x01(\x04R\x0farrivalSequence\x12\x1e\n" +
 	"\n" +
-	"arrived_at\x18\x8b\x04 \x01(\x03R\tarrivedAt\"Y\n" +
+	"arrived_at\x18\x8b\x04 \x01(\x03R\tarrivedAt\"\xa7\x01\n" +
 	"\vUnsavedLogs\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xad\x03\n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12'\n" +
+	"\x0ffailed_attempts\x18\x04 \x01(\rR\x0efailedAttempts\x12#\n" +
+	"\rrequeue_count\x18\x05 \x01(\rR\frequeueCount\"\xad\x03\n" +
 	"\aReplica\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +

@@ -3228,6 +3228,16 @@ func (m *UnsavedLogs) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequeueCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequeueCount))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.FailedAttempts != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailedAttempts))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Incarnation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Incarnation))
 		i--
@@ -5943,6 +5953,12 @@ func (m *UnsavedLogs) SizeVT() (n int) {
 	}
 	if m.Incarnation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Incarnation))
+	}
+	if m.FailedAttempts != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FailedAttempts))
+	}
+	if m.RequeueCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequeueCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15084,6 +15100,44 @@ func (m *UnsavedLogs) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Incarnation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedAttempts", wireType)
+			}
+			m.FailedAttempts = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailedAttempts |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequeueCount", wireType)
+			}
+			m.RequeueCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequeueCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -2267,7 +2267,7 @@ type TaskNotice struct {
 	Requeue *StoredVersion `protobuf:"bytes,5,opt,name=requeue,proto3" json:"requeue,omitempty"`
 	// For a cancellation or a requeue: the last acknowledged version, or nil if the task had none. Only a requeue has a tree, that of the state.
 	LastVersion *Content `protobuf:"bytes,6,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
-	// For a cancellation or a requeue: an instance with a higher epoch has started after the change.
+	// For a cancellation or a requeue: an instance with a higher epoch has started after the change. It includes the granted epochs.
 	Epoch uint64 `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Task.requeue_count after the change; 0 with is_partial.
 	RequeueCount uint32 `protobuf:"varint,8,opt,name=requeue_count,json=requeueCount,proto3" json:"requeue_count,omitempty"`
@@ -2276,7 +2276,9 @@ type TaskNotice struct {
 	// Only for the cancellation of an amended task: the values that the task had then.
 	FinalAmendment *Amendment `protobuf:"bytes,10,opt,name=final_amendment,json=finalAmendment,proto3" json:"final_amendment,omitempty"`
 	// Only for a rejection, whose other fields are those of a cancellation.
-	Rejection     *Decision `protobuf:"bytes,11,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	Rejection *Decision `protobuf:"bytes,11,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	// For a cancellation: Task.finished_at, or 0 from an earlier release.
+	FinishedAt    int64 `protobuf:"varint,12,opt,name=finished_at,json=finishedAt,proto3" json:"finished_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2386,6 +2388,13 @@ func (x *TaskNotice) GetRejection() *Decision {
 		return x.Rejection
 	}
 	return nil
+}
+
+func (x *TaskNotice) GetFinishedAt() int64 {
+	if x != nil {
+		return x.FinishedAt
+	}
+	return 0
 }
 
 // TaskNotices is the value of a setting: the notices of one task that no later one replaces, in ascending order of sequence.
@@ -2560,8 +2569,14 @@ type StoredExit struct {
 	SuspectsCell bool `protobuf:"varint,4,opt,name=suspects_cell,json=suspectsCell,proto3" json:"suspects_cell,omitempty"`
 	// One more than the instance's Task.failed_attempts, or 0 if its agent did not record that.
 	AttemptNumber uint32 `protobuf:"varint,5,opt,name=attempt_number,json=attemptNumber,proto3" json:"attempt_number,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The other inputs of lifecycle.ClassifyExit. They are set if the version has an ancestry.
+	IsTimedOut    bool  `protobuf:"varint,6,opt,name=is_timed_out,json=isTimedOut,proto3" json:"is_timed_out,omitempty"`
+	IsOutOfMemory bool  `protobuf:"varint,7,opt,name=is_out_of_memory,json=isOutOfMemory,proto3" json:"is_out_of_memory,omitempty"`
+	WorkDone      int64 `protobuf:"varint,8,opt,name=work_done,json=workDone,proto3" json:"work_done,omitempty"`
+	// The instance's Restart.suspected_count.
+	SuspectedRestartCount uint32 `protobuf:"varint,9,opt,name=suspected_restart_count,json=suspectedRestartCount,proto3" json:"suspected_restart_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *StoredExit) Reset() {
@@ -2625,6 +2640,34 @@ func (x *StoredExit) GetSuspectsCell() bool {
 func (x *StoredExit) GetAttemptNumber() uint32 {
 	if x != nil {
 		return x.AttemptNumber
+	}
+	return 0
+}
+
+func (x *StoredExit) GetIsTimedOut() bool {
+	if x != nil {
+		return x.IsTimedOut
+	}
+	return false
+}
+
+func (x *StoredExit) GetIsOutOfMemory() bool {
+	if x != nil {
+		return x.IsOutOfMemory
+	}
+	return false
+}
+
+func (x *StoredExit) GetWorkDone() int64 {
+	if x != nil {
+		return x.WorkDone
+	}
+	return 0
+}
+
+func (x *StoredExit) GetSuspectedRestartCount() uint32 {
+	if x != nil {
+		return x.SuspectedRestartCount
 	}
 	return 0
 }
@@ -2990,7 +3033,7 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x11DiscardedInstance\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12-\n" +
-	"\x04logs\x18\x04 \x01(\v2\x19.umbra.ledger.UnsavedLogsR\x04logs\"\xe2\x03\n" +
+	"\x04logs\x18\x04 \x01(\v2\x19.umbra.ledger.UnsavedLogsR\x04logs\"\x83\x04\n" +
 	"\n" +
 	"TaskNotice\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12%\n" +
@@ -3005,7 +3048,9 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"is_partial\x18\t \x01(\bR\tisPartial\x12@\n" +
 	"\x0ffinal_amendment\x18\n" +
 	" \x01(\v2\x17.umbra.ledger.AmendmentR\x0efinalAmendment\x124\n" +
-	"\trejection\x18\v \x01(\v2\x16.umbra.ledger.DecisionR\trejection\"A\n" +
+	"\trejection\x18\v \x01(\v2\x16.umbra.ledger.DecisionR\trejection\x12\x1f\n" +
+	"\vfinished_at\x18\f \x01(\x03R\n" +
+	"finishedAt\"A\n" +
 	"\vTaskNotices\x122\n" +
 	"\anotices\x18\x01 \x03(\v2\x18.umbra.ledger.TaskNoticeR\anotices\"\xff\x02\n" +
 	"\rStoredVersion\x12\x1b\n" +
@@ -3020,14 +3065,19 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x10last_producer_id\x18\x06 \x01(\x04R\x0elastProducerId\x12&\n" +
 	"\x0flast_blocker_id\x18\a \x01(\x04R\rlastBlockerId\x12*\n" +
 	"\x11first_blocker_ids\x18\f \x03(\x04R\x0ffirstBlockerIds\x124\n" +
-	"\x16failed_dependency_mask\x18\r \x01(\fR\x14failedDependencyMask\"\xac\x01\n" +
+	"\x16failed_dependency_mask\x18\r \x01(\fR\x14failedDependencyMask\"\xcc\x02\n" +
 	"\n" +
 	"StoredExit\x12\x1b\n" +
 	"\texit_code\x18\x01 \x01(\x05R\bexitCode\x12\x18\n" +
 	"\afailure\x18\x02 \x01(\tR\afailure\x12\x1b\n" +
 	"\texited_at\x18\x03 \x01(\x03R\bexitedAt\x12#\n" +
 	"\rsuspects_cell\x18\x04 \x01(\bR\fsuspectsCell\x12%\n" +
-	"\x0eattempt_number\x18\x05 \x01(\rR\rattemptNumber\"\x87\x01\n" +
+	"\x0eattempt_number\x18\x05 \x01(\rR\rattemptNumber\x12 \n" +
+	"\fis_timed_out\x18\x06 \x01(\bR\n" +
+	"isTimedOut\x12'\n" +
+	"\x10is_out_of_memory\x18\a \x01(\bR\risOutOfMemory\x12\x1b\n" +
+	"\twork_done\x18\b \x01(\x03R\bworkDone\x126\n" +
+	"\x17suspected_restart_count\x18\t \x01(\rR\x15suspectedRestartCount\"\x87\x01\n" +
 	"\x0eListedVersions\x127\n" +
 	"\bversions\x18\x01 \x03(\v2\x1b.umbra.ledger.ListedVersionR\bversions\x12<\n" +
 	"\funsaved_logs\x18\x03 \x03(\v2\x19.umbra.ledger.UnsavedLogsR\vunsavedLogs\"\x88\x02\n" +
