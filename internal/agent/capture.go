@@ -221,10 +221,9 @@ func describeExit(exit *ledgerpb.StoredExit, result *core.Result) *ledgerpb.Stor
 	if exit == nil {
 		return nil
 	}
-	return &ledgerpb.StoredExit{
-		ExitCode: exit.ExitCode, Failure: cmp.Or(exit.Failure, core.SanitizeMessage(result.Failure)), ExitedAt: exit.ExitedAt,
-		SuspectsCell: result.SuspectedCellFault != "", AttemptNumber: exit.AttemptNumber,
-	}
+	stored := ledger.CopyMessage(exit)
+	stored.Failure, stored.SuspectsCell = cmp.Or(exit.Failure, core.SanitizeMessage(result.Failure)), result.SuspectedCellFault != ""
+	return stored
 }
 
 // needsPrecapture reports whether the operation pauses a program that could otherwise run, to capture its state.

@@ -43,11 +43,11 @@ func NewTaskChangeRecord(sequence uint64, old, task *ledgerpb.Task) *ledgerpb.Ta
 	}
 	if !isCancellation {
 		notice.Amendment = GetAmendment(spec)
-	} else if spec.GetOriginal() != nil {
+	} else if notice.FinishedAt = task.FinishedAt; spec.GetOriginal() != nil {
 		notice.FinalAmendment = GetAmendment(spec)
 	}
 	if isCancellation || isRequeue {
-		notice.Epoch = task.Epoch
+		notice.Epoch = max(task.Epoch, task.GrantedEpoch)
 		if content := task.Checkpoint.GetContent(); content != nil {
 			notice.LastVersion = &ledgerpb.Content{Epoch: content.Epoch, Sequence: content.Sequence}
 		}
@@ -62,7 +62,7 @@ func NewTaskChangeRecord(sequence uint64, old, task *ledgerpb.Task) *ledgerpb.Ta
 			notice.LastVersion.StateTree = task.Checkpoint.Content.StateTree
 		}
 		if IsStarted(task) {
-			notice.Epoch--
+			notice.Epoch = task.Epoch - 1
 		}
 	}
 	return notice

@@ -57,7 +57,7 @@ func (p *Planner) finishRestore(now int64, command *ledgerpb.FinishRestoreComman
 		if ledger.IsBlocked(old) && ledger.GetResumePoint(old) != nil && !slices.ContainsFunc(old.Spec.Pipeline.BlockerIds, lacksOutputs) {
 			task := lifecycle.CopyTask(old)
 			p.dependencies.UnblockTask(task)
-			lifecycle.DecideTask(now, task, replication.RestoredCause)
+			lifecycle.DeferOrReject(now, task, replication.RestoredCause)
 			_ = p.committer.CommitTasks(now, task)
 		}
 	}

@@ -205,7 +205,10 @@ func (j *job) describeCapture() *Operation {
 		HasFailed: j.exit.GetExitCode() != 0 || j.exit.GetFailure() != "", IsPoint: pending.level != levelAcknowledged, Ancestry: pending.ancestry,
 	}
 	if operation.Original = pending.original; pending.purpose == PurposeResult && pending.original == nil {
-		operation.Exit = &ledgerpb.StoredExit{ExitCode: j.exit.ExitCode, Failure: j.exit.Failure, ExitedAt: j.exit.ExitedAt, AttemptNumber: j.origin.FailedAttempts + 1}
+		operation.Exit = &ledgerpb.StoredExit{
+			ExitCode: j.exit.ExitCode, Failure: j.exit.Failure, ExitedAt: j.exit.ExitedAt, IsTimedOut: j.exit.IsTimedOut, IsOutOfMemory: j.exit.IsOutOfMemory,
+			WorkDone: j.exit.WorkDone, AttemptNumber: j.origin.FailedAttempts + 1, SuspectedRestartCount: j.origin.Restart.GetSuspectedCount(),
+		}
 		operation.ExitedProgram = j.describeExitedProgram()
 	}
 	return operation

@@ -43,7 +43,7 @@ func (j *job) describeExitedProgram() *ExitedProgram {
 		Inputs: original.Inputs, OutputPaths: original.OutputPaths, FailurePaths: original.FailurePaths,
 	}
 	return &ExitedProgram{
-		Task: &ledgerpb.Task{Id: j.id, Tenant: j.origin.Tenant, RequestId: j.origin.RequestId, Epoch: j.epoch, FailedAttempts: j.origin.FailedAttempts, Spec: spec},
+		Task: &ledgerpb.Task{Id: j.id, Tenant: j.origin.Tenant, RequestId: j.origin.RequestId, Epoch: j.epoch, FailedAttempts: j.origin.FailedAttempts, Restart: j.origin.Restart, Spec: spec},
 		Exit: ledger.CopyMessage(j.exit), LastSequence: j.lastSequence, Ancestry: j.ancestry,
 		Outputs: slices.Clip(j.outputs), OutputCount: j.outputCount, UnannouncedOutputCount: j.unannouncedOutputCount,
 	}

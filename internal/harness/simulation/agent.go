@@ -233,6 +233,7 @@ func (a *agent) handleResponse(response *agentpb.SessionResponse) {
 // SendReport implements core.Effects.
 func (a *agent) SendReport(number uint64, report *ledgerpb.Report) {
 	a.fleet.Logf("%s: report %d: %v", a.cell.name, number, report)
+	a.cell.shard.recordInventory(report.GetInventory())
 	if a.session != nil {
 		a.sendRequest(&agentpb.SessionRequest{Reports: []*agentpb.NumberedReport{{Number: number, Report: proto.CloneOf(report)}}})
 	}

@@ -22,6 +22,9 @@ type request struct {
 	// spec is nil until the first submission.
 	spec           *ledgerpb.Spec
 	isAcknowledged bool
+	// dependencies are those of a stage. isLost is set from a restore that lacks the acknowledged request until it is submitted again.
+	dependencies []*request
+	isLost       bool
 }
 
 // openCall is a call without an answer.

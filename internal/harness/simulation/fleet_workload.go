@@ -190,7 +190,7 @@ func (w *fleetWorkload) findUnfinishedWork() string {
 			return fmt.Sprintf("%s has %d jobs and draws %+v after every task has finished", cell.name, len(cell.agent.jobs), cell.agent.draw)
 		}
 		for _, id := range slices.Sorted(maps.Keys(cell.disk.objects)) {
-			if object := cell.shard.objects[id]; object.Deleted || ledger.FindReplica(object, cell.name) == nil {
+			if object := cell.shard.objects[id]; object.GetDeleted() || ledger.FindReplica(object, cell.name) == nil {
 				return fmt.Sprintf("%s still stores the released object %d", cell.name, id)
 			}
 		}

@@ -58,6 +58,11 @@ type ledgerChecker struct {
 	restoreCount                   int
 	// lostRecords holds each task's last record before a restore. It is nil unless the shard is reconciling.
 	lostRecords map[uint64]*ledgerpb.Task
+	// lostRevisions is revisions before that restore, and returnedHistory has the notices and the discarded instances of every inventory since.
+	lostRevisions   map[uint64][]*ledgerpb.Task
+	returnedHistory *ledgerpb.InventoryReport
+	// lostEnds has the request IDs that had finished before a restore.
+	lostEnds map[string]bool
 	// contention is nil except in the contention workload.
 	contention *contentionChecker
 	// evictedForWindow holds the previous records of the instances that the last transaction evicted for an earlier reservation.
@@ -77,7 +82,7 @@ func newLedgerChecker(g *group, owners map[string]uint32) *ledgerChecker {
 	return &ledgerChecker{
 		exitedResults: map[string]string{}, readResults: map[versionKey]map[uint64]string{},
 		allowedRequeues: map[string]int{}, cancelledAt: map[string]uint64{}, quotas: map[string]*ledgerpb.Quota{},
-		openCancellations: map[string]int{}, heldRequests: map[string]bool{}, approvedRequests: map[string]bool{},
+		lostEnds: map[string]bool{}, openCancellations: map[string]int{}, heldRequests: map[string]bool{}, approvedRequests: map[string]bool{},
 		group: g, owners: owners, revisions: map[uint64][]*ledgerpb.Task{}, taskIDs: map[string]uint64{}, liveTasks: map[uint64]*ledgerpb.Task{},
 		cells: map[string]*ledgerpb.Cell{}, objects: map[uint64]*ledgerpb.Object{}, lastDigests: map[uint64]string{}, holders: map[versionKey][]string{},
 		committedDigests: map[string]bool{}, stagedOutputs: map[string]*umbrav1.Output{}, publishedLimits: map[string][][]*ledgerpb.LimitStep{},
@@ -451,6 +456,10 @@ func (l *ledgerChecker) recordCopy(id uint64, content *ledgerpb.Content, cell st
 func (l *ledgerChecker) recordDeletion(id uint64, content *ledgerpb.Content, cell string) {
 	key, object := getVersionKey(id, content), l.objects[id]
 	l.holders[key] = slices.DeleteFunc(l.holders[key], func(holder string) bool { return holder == cell })
+	// A cell that has yet to learn of a restore deletes what an acknowledgement of the lost history has replaced.
+	if ledger.CompareVersions(content, l.lostRecords[id].GetCheckpoint().GetContent()) < 0 {
+		return
+	}
 	if slices.ContainsFunc(object.GetReplicas(), func(replica *ledgerpb.Replica) bool {
 		return replica.Cell == cell && getVersionKey(id, replica.Point) == key
 	}) && !object.Deleted {

@@ -38,10 +38,11 @@ func (w *fleetWorkload) addPipeline(submissionSpread time.Duration) {
 // submitMember submits a request once its dependencies are acknowledged. platforms, if any, replace those of its spec.
 func (w *fleetWorkload) submitMember(r *request, group string, dependencies []*request, platforms ...string) {
 	if slices.ContainsFunc(dependencies, func(dependency *request) bool { return !dependency.isAcknowledged }) {
+		w.resubmitLostRequests(dependencies)
 		w.retryLater("a dependent submission", func() { w.submitMember(r, group, dependencies, platforms...) })
 		return
 	}
-	r.spec = w.drawSpec()
+	r.spec, r.dependencies = w.drawSpec(), dependencies
 	r.spec.Pipeline = &ledgerpb.Pipeline{Group: group}
 	if platforms != nil {
 		r.spec.Platforms, r.spec.Deadline = platforms, r.spec.Deadline+15_000
@@ -59,6 +60,16 @@ func (w *fleetWorkload) submitMember(r *request, group string, dependencies []*r
 		r.spec.Pipeline.Tolerance = &ledgerpb.FailureTolerance{MaxFailedCount: 1}
 	}
 	w.submitWithCalls(r)
+}
+
+// resubmitLostRequests submits again each of requests that a restore has lost, as its tenant must.
+func (w *fleetWorkload) resubmitLostRequests(requests []*request) {
+	for _, r := range requests {
+		if r.isLost {
+			r.isLost = false
+			w.submit(r, w.drawView())
+		}
+	}
 }
 
 func (w *fleetWorkload) cancelGroup(tenant, group string) {
@@ -139,6 +150,8 @@ func (l *ledgerChecker) checkPipeline(old, task *ledgerpb.Task) {
 		c.counters["dependencies met"]++
 		if slices.Contains(pipeline.Tolerance.GetFailedRequestIds(), name) && l.hasEverFailed(name) {
 			c.counters["failed dependencies tolerated"]++
+		} else if l.lostEnds[name] && ledger.GetResumePoint(task) != nil {
+			c.counters["stages resumed behind an end that a restore has lost"]++
 		} else if status := l.findTask(name).GetStatus(); status != ledgerpb.Status_STATUS_SUCCEEDED && len(task.Dispatch.GetProducers()) == 0 {
 			c.Failf("%s started while its dependency %s has %v", task.RequestId, name, status)
 		}

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -36,7 +37,8 @@ func (w *fleetWorkload) restoreBackup(backup image) {
 	shard.beginRestore(len(restored.transactions), transactions)
 	shard.entries, shard.leaders = shard.entries[:backup.position.Index-firstIndex+1], map[uint64]string{}
 	for _, r := range w.requests {
-		r.isAcknowledged = r.isAcknowledged && shard.findTask(r.key.RequestId) != nil
+		r.isLost = r.isAcknowledged && shard.findTask(r.key.RequestId) == nil
+		r.isAcknowledged = r.isAcknowledged && !r.isLost
 	}
 	for _, cell := range w.cells {
 		cell.acknowledgedSequence = 0
@@ -76,9 +78,10 @@ func (l *ledgerChecker) isReconciling() bool { return l.lostRecords != nil }
 // beginRestore keeps the first keptCount transactions, and continues them with those of a restore.
 func (l *ledgerChecker) beginRestore(keptCount int, transactions []*ledgerpb.Transaction) {
 	l.restoreCount++
-	l.lostRecords = map[uint64]*ledgerpb.Task{}
+	l.lostRecords, l.lostRevisions, l.returnedHistory = map[uint64]*ledgerpb.Task{}, maps.Clone(l.revisions), &ledgerpb.InventoryReport{}
 	for requestID, id := range l.taskIDs {
 		l.lostRecords[id] = l.findTask(requestID)
+		l.lostEnds[requestID] = !isLive(l.lostRecords[id])
 		// The restored ledger does not know that these calls have taken effect, so their delayed attempts may do so again.
 		l.openCancellations[requestID]++
 		l.allowedRequeues[requestID] += int(l.lostRecords[id].RequeueCount)

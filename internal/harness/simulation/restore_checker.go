@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
@@ -21,6 +22,13 @@ func (l *ledgerChecker) checkAdoption(old, task *ledgerpb.Task) {
 	}
 }
 
+// recordInventory notes the changes of the lost history that report, which may be nil, returns.
+func (l *ledgerChecker) recordInventory(report *ledgerpb.InventoryReport) {
+	if history := l.returnedHistory; report != nil && l.isReconciling() {
+		history.Notices, history.DiscardedInstances = append(history.Notices, report.Notices...), append(history.DiscardedInstances, report.DiscardedInstances...)
+	}
+}
+
 // checkRestoreEnd compares each restored task with the lost history, if transaction ends the reconciliation.
 func (l *ledgerChecker) checkRestoreEnd(transaction *ledgerpb.Transaction) {
 	if !slices.ContainsFunc(transaction.Settings, func(setting *ledgerpb.Setting) bool {
@@ -35,10 +43,53 @@ func (l *ledgerChecker) checkRestoreEnd(transaction *ledgerpb.Transaction) {
 		if !l.descendsFrom(content, lost.GetCheckpoint().GetContent()) {
 			l.cluster.Failf("P3: the restore has lost the acknowledged checkpoint {%v} of %v", lost.Checkpoint.Content, taskSummary{task})
 		}
+		// A requeue that no cell has kept is lost, and a later one begins another count.
+		if lost != nil && lost.RequeueCount == task.RequeueCount {
+			l.checkRestoredOutcome(lost, task)
+			l.checkRestoredAttempts(lost, task)
+		}
 		l.lastDigests[task.Id] = getLastDigest(content)
 		for digest := getLastDigest(content); digest != ""; digest = l.stagedOutputs[digest].Name {
 			l.committedDigests[digest] = true
 		}
 	}
-	l.lostRecords = nil
+	l.lostRecords, l.lostRevisions, l.returnedHistory = nil, nil, nil
+}
+
+// checkRestoredOutcome checks that task has ended as lost did, if that left a result or a cell has returned its cancellation.
+func (l *ledgerChecker) checkRestoredOutcome(lost, task *ledgerpb.Task) {
+	revisions := l.lostRevisions[lost.Id]
+	hasResult := !isLive(lost) && lost.ExitCode != nil && ledger.HasData(lost.Checkpoint.GetContent()) && len(revisions) > 1 && ledger.IsNewCheckpoint(revisions[len(revisions)-2], lost)
+	hasNotice := lost.Status == ledgerpb.Status_STATUS_CANCELLED && slices.ContainsFunc(l.returnedHistory.GetNotices(), func(notice *ledgerpb.TaskNotice) bool {
+		return notice.TaskId == lost.Id && notice.Amendment == nil
+	})
+	// A task without data may run to its end, or be cancelled again, before its notice arrives.
+	if !hasResult && !hasNotice || !ledger.NeedsObject(task.Spec) && !isLive(task) {
+		return
+	}
+	l.cluster.counters["restored outcomes checked"]++
+	hasSameOutputs := bytes.Equal(task.Checkpoint.GetContent().GetResultTree(), lost.Checkpoint.GetContent().GetResultTree()) || !ledger.HasData(lost.Checkpoint.GetContent()) && task.Checkpoint == nil
+	if task.Status != lost.Status || !hasSameOutputs || hasResult && task.FailedAttempts != lost.FailedAttempts || hasNotice && task.FinishedAt != lost.FinishedAt {
+		l.cluster.Failf("restore: %v has failed_attempts=%d and finished_at=%d, but the lost history had %v with %d and %d",
+			taskSummary{task}, task.FailedAttempts, task.FinishedAt, taskSummary{lost}, lost.FailedAttempts, lost.FinishedAt)
+	}
+}
+
+// checkRestoredAttempts checks that task counts each failed attempt whose instance a cell has returned, and at most one that lost lacks.
+func (l *ledgerChecker) checkRestoredAttempts(lost, task *ledgerpb.Task) {
+	var minCount uint32
+	revisions := l.lostRevisions[lost.Id]
+	for index := 1; index < len(revisions); index++ {
+		failed, next := revisions[index-1], revisions[index]
+		isReturned := slices.ContainsFunc(l.returnedHistory.GetDiscardedInstances(), func(instance *ledgerpb.DiscardedInstance) bool {
+			return instance.TaskId == lost.Id && instance.Logs.Epoch == failed.Epoch
+		})
+		if isReturned && isLive(next) && next.RequeueCount == lost.RequeueCount && next.FailedAttempts > failed.FailedAttempts {
+			l.cluster.counters["restored attempts checked"]++
+			minCount = next.FailedAttempts
+		}
+	}
+	if task.FailedAttempts < minCount || task.FailedAttempts > lost.FailedAttempts+1 {
+		l.cluster.Failf("restore: %v has failed_attempts=%d, expected from %d to %d", taskSummary{task}, task.FailedAttempts, minCount, lost.FailedAttempts+1)
+	}
 }

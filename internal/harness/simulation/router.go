@@ -119,6 +119,9 @@ func (w *fleetWorkload) submit(r *request, view *directory.View) {
 		switch {
 		case status.Code(entry.Err) == codes.Unavailable:
 			w.retryLater("a submission", func() { w.submit(r, w.drawView()) })
+		case status.Code(entry.Err) == codes.InvalidArgument && w.shards[0].restoreCount > 0 && len(r.dependencies) > 0:
+			w.resubmitLostRequests(r.dependencies)
+			w.retryLater("a submission", func() { w.submit(r, w.drawView()) })
 		case entry.Err != nil || entry.Task.GetDecision() == nil:
 			w.Failf("P1: the submission of %s was answered without a decision: {%v}, error %v", r.key.RequestId, entry.Task, entry.Err)
 		default:

@@ -36,6 +36,8 @@ const (
 	WorkloadPipelines Workload = "pipelines"
 	// WorkloadGaps fails cells, and takes them out of service, during and after planned gaps of their ground links.
 	WorkloadGaps Workload = "gaps"
+	// WorkloadRestores is WorkloadGaps with pipelines, and with the loss of every server and a restore.
+	WorkloadRestores Workload = "restores"
 	// WorkloadContention overloads a few cells, with quotas, maintenance and restores, and with few faults.
 	WorkloadContention Workload = "contention"
 	// WorkloadSaves is WorkloadContention with more tasks and more slack, and with mostly programs that save only on their stop signal.
@@ -105,6 +107,10 @@ func Run(kind Workload, seed uint64, trace io.Writer) (result Result) {
 		cluster.workload = newGapWorkload(cluster)
 		faultDuration = gapLoadDuration
 		recoveryTimeout = 7 * time.Minute
+	case WorkloadRestores:
+		cluster.workload = newRestoreWorkload(cluster)
+		faultDuration = gapLoadDuration
+		recoveryTimeout = 7 * time.Minute
 	case WorkloadContention, WorkloadSaves:
 		cluster.workload = newContentionWorkload(cluster, kind == WorkloadSaves)
 		faultDuration = contentionLoadDuration
@@ -115,7 +121,7 @@ func Run(kind Workload, seed uint64, trace io.Writer) (result Result) {
 	cluster.start()
 	injector := &injector{cluster: cluster}
 	// These workloads inject their faults themselves.
-	if faults := cluster.workload.startLoad(); kind != WorkloadContention && kind != WorkloadSaves && (kind != WorkloadGaps || faults != nil) {
+	if faults := cluster.workload.startLoad(); kind != WorkloadContention && kind != WorkloadSaves && kind != WorkloadRestores && (kind != WorkloadGaps || faults != nil) {
 		injector = startInjector(cluster, faults)
 	}
 	w.RunUntil(faultDuration, nil)

@@ -140,6 +140,11 @@ func TestContentionWorkload(t *testing.T) {
 		"restores finished", "tasks requeued", "tasks: STATUS_CANCELLED", "restarts checked", "saves checked", "handoffs checked", "critical rejections checked", "grants to borrowers", "lent power reclaimed")
 }
 
+func TestRestoreWorkload(t *testing.T) {
+	requireCoverage(t, runSeeds(t, WorkloadRestores, 60), "restores finished", "versions adopted by a restore", "restored outcomes checked", "restored attempts checked",
+		"stages started on board", "cell disks rolled back")
+}
+
 func TestSaveWorkload(t *testing.T) {
 	requireCoverage(t, runSeeds(t, WorkloadSaves, 10), "evictions", "stop signals", "saves checked")
 }

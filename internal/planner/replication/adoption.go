@@ -2,7 +2,6 @@ package replication
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -29,7 +28,8 @@ func (m *Manager) adoptListedVersions(now int64, report *umbrav1.RestoreReport) 
 	for _, setting := range settings {
 		if task := m.findListedTask(setting); task != nil {
 			listed := decodeListedVersions(setting)
-			if err := cmp.Or(m.adoptUnsavedLogs(now, task, listed.UnsavedLogs), m.adoptVersions(now, task, m.listHeldVersions(task, listed), report)); err != nil {
+			versions := m.listHeldVersions(task, listed)
+			if err := cmp.Or(m.adoptUnsavedLogs(now, task, listed.UnsavedLogs), m.adoptVersions(now, task, versions, report), m.adoptFailedAttempts(now, task.Id, listed.UnsavedLogs, versions)); err != nil {
 				return err
 			}
 		}
@@ -46,7 +46,7 @@ func (m *Manager) adoptUnsavedLogs(now int64, task *ledgerpb.Task, all []*ledger
 	transaction := m.committer.NewTransaction(now)
 	for _, logs := range all {
 		if task.Spec.Exec != nil && !hasEpoch(m.state.Object(task.Id).GetUnsavedLogs(), logs.Epoch) {
-			addUnsavedLogs(m.IncludeObject(transaction, task), logs.Epoch, &ledgerpb.Cell{Name: logs.Cell, Incarnation: logs.Incarnation})
+			insertUnsavedLogs(m.IncludeObject(transaction, task), logs)
 		}
 	}
 	if len(transaction.Objects) == 0 {
@@ -124,7 +124,7 @@ func (m *Manager) adoptVersions(now int64, old *ledgerpb.Task, versions []*ledge
 		m.adoptCheckpoint(now, task, object, chosen)
 	}
 	if hasEnded {
-		m.adoptOutcome(now, task, object, final.Exit)
+		m.adoptOutcome(now, task, final.Exit)
 		m.MarkRepetition(transaction, task)
 		report.EndedTasks = append(report.EndedTasks, toTaskName(task))
 		return m.committer.Commit(transaction)
@@ -158,7 +158,7 @@ func (m *Manager) listCandidates(task *ledgerpb.Task, versions []*ledgerpb.Liste
 			}
 		case content.Epoch <= requeue.GetEpoch() && isFailure(version.Exit):
 			continue
-		case wasRetried(task, version, versions[:index]) && !m.hasReplacedCheckpoint(task, version, versions[:index]):
+		case m.isSuperseded(task, version, versions[:index]):
 			continue
 		case isLastOfItsTask(version, versions[index+1:]):
 			final = version
@@ -190,40 +190,6 @@ func showsEnd(task *ledgerpb.Task, version *ledgerpb.ListedVersion) bool {
 		return len(content.StateTree) < len(known.StateTree)
 	}
 	return version.Exit != nil || len(content.StateTree) == 0
-}
-
-func isFailure(exit *ledgerpb.StoredExit) bool {
-	return exit.GetExitCode() != 0 || exit.GetFailure() != ""
-}
-
-// wasRetried reports whether result cannot have been acknowledged, and the task has another attempt. earlier holds the versions before it.
-func wasRetried(task *ledgerpb.Task, result *ledgerpb.ListedVersion, earlier []*ledgerpb.ListedVersion) bool {
-	// A failure that its cell may have caused uses no attempt, and is reported only after its copy.
-	isUncounted := result.Exit.GetSuspectsCell() && len(result.Holders) == 1
-	if result.Exit != nil && !isFailure(result.Exit) || task.FailedAttempts+1 >= task.Spec.MaxAttempts && !isUncounted {
-		return false
-	}
-	if slices.ContainsFunc(earlier, func(other *ledgerpb.ListedVersion) bool {
-		return !showsEnd(task, other) && haveCommonHolder(result, other)
-	}) {
-		return true
-	}
-	// A job without a checkpoint leaves no earlier version. If its label lacks the attempt's number, the epochs bound that: each further attempt takes two.
-	stored := result.Checkpoint
-	maxAttemptCount := cmp.Or(uint64(result.Exit.GetAttemptNumber()), uint64(task.FailedAttempts)+1+(stored.Content.Epoch-ledger.GetLastVersion(task).GetEpoch())/2)
-	hasCheckpoint := ledger.HasData(task.Checkpoint.GetContent()) || len(stored.Content.StateTree) > 0 || stored.OutputCount > stored.OutputsAheadCount
-	return result.Exit != nil && !hasCheckpoint && (isUncounted || maxAttemptCount < uint64(task.Spec.MaxAttempts)) && result.Exit.ExitedAt < lifecycle.ComputeRestartExpiry(task, nil)
-}
-
-// hasReplacedCheckpoint reports whether result has copies, and one of its holders has deleted the checkpoint that it had in the backup.
-// That cell has learned of the result's acknowledgement, although another may not have. earlier holds the versions before result.
-func (m *Manager) hasReplacedCheckpoint(task *ledgerpb.Task, result *ledgerpb.ListedVersion, earlier []*ledgerpb.ListedVersion) bool {
-	return len(result.Holders) > 1 && ledger.HasData(task.Checkpoint.GetContent()) && slices.ContainsFunc(result.Holders, func(holder *ledgerpb.Replica) bool {
-		replica := ledger.FindReplica(m.state.Object(task.Id), holder.Cell)
-		return (replica.GetVerified() || replica.GetHadCopy()) && replica.Incarnation == holder.Incarnation && !slices.ContainsFunc(earlier, func(other *ledgerpb.ListedVersion) bool {
-			return ledger.FindReplica(&ledgerpb.Object{Replicas: other.Holders}, holder.Cell) != nil
-		})
-	})
 }
 
 func haveCommonHolder(a, b *ledgerpb.ListedVersion) bool {
@@ -341,28 +307,4 @@ func (m *Manager) adoptPoint(now int64, task *ledgerpb.Task, object *ledgerpb.Ob
 		recovery.Points = append(slices.DeleteFunc(slices.Clone(recovery.Points), func(earlier *ledgerpb.Checkpoint) bool { return !ledger.ContinuesVersion(point, earlier) }), point)
 		recovery.LastVersion = &ledgerpb.Content{Epoch: point.Content.Epoch, Sequence: point.Content.Sequence}
 	}
-}
-
-// adoptOutcome finishes task, a new record that has adopted its result. exit is nil if the result has none.
-func (m *Manager) adoptOutcome(now int64, task *ledgerpb.Task, object *ledgerpb.Object, exit *ledgerpb.StoredExit) {
-	if notice := m.findCancellation(task); notice != nil {
-		finishByNotice(now, task, notice)
-		return
-	}
-	if exit == nil {
-		lifecycle.FinishTask(now, task, ledgerpb.Status_STATUS_FAILED)
-		task.Failure = "the task ended after the backup from which the ledger was restored, so its outcome is unknown"
-		return
-	}
-	task.ExitCode, task.Failure = &exit.ExitCode, ""
-	if isFailure(exit) {
-		task.FailedAttempts++
-		task.Failure = cmp.Or(exit.Failure, fmt.Sprintf("job exited with exit_code=%d", exit.ExitCode))
-		lifecycle.FinishTask(now, task, ledgerpb.Status_STATUS_FAILED)
-	} else {
-		lifecycle.FinishTask(now, task, ledgerpb.Status_STATUS_SUCCEEDED)
-	}
-	lifecycle.AddDecision(now, task, umbrav1.Outcome_OUTCOME_ACCEPTED, RestoredCause)
-	task.FinishedAt = min(max(exit.ExitedAt, task.StartedAt, task.SubmittedAt), now)
-	task.StartedAt = cmp.Or(task.StartedAt, max(task.SubmittedAt, task.FinishedAt-task.WorkDone/task.Spec.Power))
 }

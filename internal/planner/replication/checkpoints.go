@@ -246,7 +246,9 @@ func (m *Manager) recordUnsavedLogs(transaction *ledgerpb.Transaction, task *led
 	if !hasEnded || hasNotRun || isRestored || ledger.IsHandoff(old, task) && ledger.HasJobExited(task) || ledger.IsNewCheckpoint(old, task) {
 		return
 	}
-	addUnsavedLogs(m.IncludeObject(transaction, task), old.Epoch, m.state.Cell(old.Cell).Record)
+	insertUnsavedLogs(m.IncludeObject(transaction, task), &ledgerpb.UnsavedLogs{
+		Epoch: old.Epoch, Cell: old.Cell, Incarnation: m.state.Cell(old.Cell).Record.Incarnation, FailedAttempts: task.FailedAttempts, RequeueCount: task.RequeueCount,
+	})
 }
 
 // removeUnsavedLogs releases the logs of epoch from object, a mutable record, once a version includes them.

@@ -22,6 +22,10 @@ type Planner interface {
 	ReplacePartner(now int64, id uint64) (isPending bool)
 	// MayReturnWork reports whether the named cell may have unreported work of the fenced instance of task, which may be nil.
 	MayReturnWork(now int64, task *ledgerpb.Task, cellName string) bool
+	// ComputeRetryMemory returns the memory for the attempt of task that follows exit.
+	ComputeRetryMemory(now int64, task *ledgerpb.Task, exit *ledgerpb.ExitReport) int64
+	// ApplyRetryPolicy sets the memory and the delay of the attempt of task, a new record without a cell, that follows exit.
+	ApplyRetryPolicy(now int64, task *ledgerpb.Task, exit *ledgerpb.ExitReport)
 	// FindConsumerID returns the id of the oldest blocked task that depends on the task with the given id, or 0.
 	FindConsumerID(id uint64) uint64
 	// CheckStorageQuota returns the refusal of an artifact of sizeBytes, or nil.

@@ -184,4 +184,6 @@ func finishByNotice(now int64, task *ledgerpb.Task, notice *ledgerpb.TaskNotice)
 	} else {
 		lifecycle.FinishTask(now, task, ledgerpb.Status_STATUS_CANCELLED)
 	}
+	// The ID of a webhook's event depends on this time.
+	task.FinishedAt = min(cmp.Or(notice.FinishedAt, now), now)
 }

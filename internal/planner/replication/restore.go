@@ -179,9 +179,14 @@ func RaiseTaskCounters(backupTime, now int64, task *ledgerpb.Task) {
 
 // addUnsavedLogs makes object, a mutable record, name the cell that has the last logs of the instance with epoch.
 func addUnsavedLogs(object *ledgerpb.Object, epoch uint64, cell *ledgerpb.Cell) {
-	index, isNamed := slices.BinarySearchFunc(object.UnsavedLogs, epoch, func(logs *ledgerpb.UnsavedLogs, epoch uint64) int { return cmp.Compare(logs.Epoch, epoch) })
+	insertUnsavedLogs(object, &ledgerpb.UnsavedLogs{Epoch: epoch, Cell: cell.Name, Incarnation: cell.Incarnation})
+}
+
+// insertUnsavedLogs adds entry to object, a mutable record, unless that has one with its epoch.
+func insertUnsavedLogs(object *ledgerpb.Object, entry *ledgerpb.UnsavedLogs) {
+	index, isNamed := slices.BinarySearchFunc(object.UnsavedLogs, entry.Epoch, func(logs *ledgerpb.UnsavedLogs, epoch uint64) int { return cmp.Compare(logs.Epoch, epoch) })
 	if !isNamed {
-		all := slices.Insert(object.UnsavedLogs, index, &ledgerpb.UnsavedLogs{Epoch: epoch, Cell: cell.Name, Incarnation: cell.Incarnation})
+		all := slices.Insert(object.UnsavedLogs, index, entry)
 		object.UnsavedLogs = all[max(0, len(all)-ledger.MaxUnsavedLogs):]
 	}
 }
