@@ -37,7 +37,7 @@ On five servers as processes with two shards, each server in turn was paused and
 
 | Known issue | With a connected archive | Without |
 | --- | --- | --- |
-| `restore-revives-revoked-node`, and the loss of a revocation that no node had learned | Ended | [No fix is possible](bug-restore-revocations.md) until a node returns the list. Pushing that to the nodes would narrow the minute to a heartbeat, but not end it while they are out of contact; it was not built. |
+| `restore-revives-revoked-node`, and the loss of a revocation that no node had learned | Ended | [No fix is possible](bug-restore-revocations.md) until a node returns the list. Connected agents now fetch that at once. |
 | `restore-loses-stage-requeue` | Ended, since the archive also has the earlier submission of the dependency | [Open](bug-restore-reopens-expired-dependency.md): the dependency's spec is lost |
 | `recovery-ignores-late-server` | Ended, since [`recover` takes the archive's directory](bug-recovery-ignores-archive.md) | [Narrowed](bug-recovery-revives-removed-server.md) |
 | `restore-forgets-later-work` | Submissions, uploads, cancellations, updates and ends of the last second remain | [No fix is possible](promises-restores.md#tasks-that-the-backup-lacks) |

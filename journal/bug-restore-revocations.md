@@ -20,3 +20,7 @@ It could refuse every earlier certificate, but then each agent must join again b
 `TestRestoredServerRefusesARevokedNodeThatConnectsFirst` is the expected failure.
 
 **Test.** `TestAutomaticChangesAfterARestoreDoNotOvertakeASurvivingDirectory`, `TestRestoredServerAdoptsOnlyAuthenticRevocationsOfEarlierCertificates` and `TestRestoreWithoutSurvivingCredentialsRevivesNoRevocation`.
+
+**Second fix.** With [an archive](archived-calls.md), a revocation returns only once it is archived. Without one, each server now asks up to 16 of its agents to fetch the list when it changes; asking all would cause a handshake for each cell at once.
+On real processes the first agent had stored a revocation 0.04 to 0.27 s after the command, in five runs, instead of 5 to 31 s in four. Making the command wait for an agent was rejected, since all may be out of contact.
+The test is `TestRevocationHasAConnectedAgentFetchTheList`.

@@ -334,6 +334,9 @@ func (s *session) applyResponse(ctx context.Context, response *agentpb.SessionRe
 	for _, address := range response.Addresses {
 		s.addresses.Store(address.Cell, address.Address)
 	}
+	if response.IsRenewalDue {
+		a.renewalDue.Notify()
+	}
 	s.recordLedgers(response)
 	var isAcknowledgementDue bool
 	recordAnswer := func(c *cell) agentpb.HeldSchedule {

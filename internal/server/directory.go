@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"strconv"
@@ -45,6 +46,8 @@ type directoryCache struct {
 	dial                 func(ctx context.Context, network, address string) (net.Conn, error)
 	peers                peerConnections
 	shards               shardclient.Client
+	// requestRenewals is router.Router.RequestRenewals, or nil.
+	requestRenewals func()
 
 	currentView atomic.Pointer[directory.View]
 	// adoptionMutex orders the replacements of currentView and of the credentials.
@@ -80,7 +83,10 @@ func (s *directoryCache) adoptDirectory(offered *directorypb.Directory) {
 	if err := s.saveDirectory(adopted); err != nil {
 		s.logger.Error("directory not saved", "revision", offered.Revision, "error", err)
 	}
-	s.currentView.Store(directory.NewView(adopted))
+	replaced := s.currentView.Swap(directory.NewView(adopted))
+	if s.requestRenewals != nil && !maps.Equal(replaced.RevokedNodes, adopted.RevokedNodes) {
+		s.requestRenewals()
+	}
 	s.peers.closeRemoved(s.loadView())
 }
 

@@ -228,7 +228,7 @@ func open(config Config) (*Server, error) {
 		Metrics:           s.metrics.registry,
 		Logger:            s.logger,
 	})
-	s.shards = shardclient.Client{Transport: s.router}
+	s.shards, s.requestRenewals = shardclient.Client{Transport: s.router}, s.router.RequestRenewals
 	s.submissions = &submission.Router{
 		Shards: s.shards, LoadView: s.loadView, RefreshDirectory: s.refreshDirectory,
 		OnDecision: s.metrics.recordDecision, DrawIndex: rand.IntN, ForEach: shardclient.ForEachShard,

@@ -402,7 +402,9 @@ type SessionResponse struct {
 	// The milliseconds of the last round trip that the leader has measured, or 0 if there is no new one.
 	RoundTrip uint32 `protobuf:"varint,280,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
 	// The replicas of the objects in updates, except those whose present address the stream has carried.
-	Addresses     []*CellAddress `protobuf:"bytes,281,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	Addresses []*CellAddress `protobuf:"bytes,281,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// A node has been revoked, and the agent should fetch the list now, in case the servers are lost.
+	IsRenewalDue  bool `protobuf:"varint,600,opt,name=is_renewal_due,json=isRenewalDue,proto3" json:"is_renewal_due,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -498,6 +500,13 @@ func (x *SessionResponse) GetAddresses() []*CellAddress {
 		return x.Addresses
 	}
 	return nil
+}
+
+func (x *SessionResponse) GetIsRenewalDue() bool {
+	if x != nil {
+		return x.IsRenewalDue
+	}
+	return false
 }
 
 // ScheduleUpdate changes the schedule of one cell: its record, the started
@@ -1269,7 +1278,7 @@ const file_agent_agentpb_agent_proto_rawDesc = "" +
 	"\adigests\x18\x02 \x03(\x06R\adigests\"V\n" +
 	"\x0eNumberedReport\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12,\n" +
-	"\x06report\x18\x02 \x01(\v2\x14.umbra.ledger.ReportR\x06report\"\xb1\x03\n" +
+	"\x06report\x18\x02 \x01(\v2\x14.umbra.ledger.ReportR\x06report\"\xd8\x03\n" +
 	"\x0fSessionResponse\x12\x1f\n" +
 	"\vledger_time\x18\x01 \x01(\x03R\n" +
 	"ledgerTime\x125\n" +
@@ -1282,7 +1291,8 @@ const file_agent_agentpb_agent_proto_rawDesc = "" +
 	"is_relayed\x18F \x01(\bR\tisRelayed\x12\x1e\n" +
 	"\n" +
 	"round_trip\x18\x98\x02 \x01(\rR\troundTrip\x127\n" +
-	"\taddresses\x18\x99\x02 \x03(\v2\x18.umbra.agent.CellAddressR\taddresses\"\xdb\x05\n" +
+	"\taddresses\x18\x99\x02 \x03(\v2\x18.umbra.agent.CellAddressR\taddresses\x12%\n" +
+	"\x0eis_renewal_due\x18\xd8\x04 \x01(\bR\fisRenewalDue\"\xdb\x05\n" +
 	"\x0eScheduleUpdate\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x12\n" +

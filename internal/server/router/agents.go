@@ -96,7 +96,7 @@ func (s *agentService) OpenSession(stream agentpb.AgentService_OpenSessionServer
 		return s.relaySession(stream, first, target)
 	}
 	if replica != nil {
-		schedules := &scheduleStream{SessionStream: stream, openTask: s.router.config.OpenScheduledTask}
+		schedules := &scheduleStream{SessionStream: &renewalStream{SessionStream: stream, router: s.router}, openTask: s.router.config.OpenScheduledTask}
 		owned := &ownedStream{SessionStream: schedules, shardID: shardID, isOwnedElsewhere: s.router.config.IsOwnedElsewhere}
 		if registeredAt == 0 {
 			owned.inspectInventory = s.router.config.InspectInventory

@@ -7,6 +7,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -62,6 +63,8 @@ type Router struct {
 	links  sync.Map // linkKey -> *link
 	// incomingLinks is the set of the outboxes of other servers' links to this one.
 	incomingLinks sync.Map
+	// renewalRequest is that of the last RequestRenewals, or nil.
+	renewalRequest atomic.Pointer[renewalRequest]
 }
 
 // New returns a router that hosts no replica.
