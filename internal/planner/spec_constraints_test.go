@@ -115,6 +115,20 @@ func TestExtensionLeavesAJobThatForbidsSuspensionItsGracePeriod(t *testing.T) {
 	expectEqual(t, "phase a grace period before the end of its profile", s.tasks["job"].Phase, ledger.PhaseSaving)
 }
 
+func TestSavedJobThatForbidsSuspensionRestartsWithTwiceItsRunTime(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.hasManualExits = true
+	job := s.submit("job", 1000, 5*second, hour, withLongMaxDuration, withoutSuspension)
+	s.submit("next", 1500, 9*second, 16*second, asCritical, withoutSuspension, startingAt(lifecycle.GetReservationEnd(job)))
+	s.advance(5 * second)
+	s.saveProgress("job")
+
+	s.execute(s.newProgressCommand(job, ledger.ComputeTotalWork(job)))
+	s.advance(second)
+
+	expectEqual(t, "estimated_duration", s.tasks["job"].EstimatedDuration, 2*(5*second+ledger.OverrunGrace))
+}
+
 func TestRepeatedDecisionIsRefused(t *testing.T) {
 	s := newTestShard(t, 1, 1)
 	s.submit("producer", 100, minute, hour, dependingOn())

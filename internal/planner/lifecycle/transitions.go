@@ -66,14 +66,14 @@ func TrimOverrun(task *ledgerpb.Task, workDone int64) {
 	}
 }
 
-// EvictFromCell is ReleaseCell for a task that yields its resources. If that discards an overrun, or an extension of a job that cannot
+// EvictFromCell is ReleaseCell for a task that yields its resources. If that discards an overrun, or ends an extension of a job that cannot
 // wait for it in place, the task is next planned for twice the run time that it has had, so its restarts are logarithmic. That estimate takes at most half of its slack.
 func EvictFromCell(now int64, task *ledgerpb.Task) {
 	spec, wasOverrunning := task.Spec, ledger.IsOverrunning(task)
 	runTime, plannedTime := ledger.EstimateWorkDone(task, now)/spec.Power, max(ledger.GetInitialDuration(task), task.EstimatedDuration)
 	wasExtended := spec.ForbidSuspension && runTime >= plannedTime && ledger.ComputeTotalWork(task) > spec.Power*plannedTime
 	ReleaseCell(now, task)
-	if wasOverrunning && !ledger.IsOverrunning(task) || wasExtended && task.WorkDone < spec.Power*plannedTime {
+	if wasOverrunning && !ledger.IsOverrunning(task) || wasExtended && (!spec.MayOverrun || task.WorkDone < spec.Power*plannedTime) {
 		runTime = max(runTime, plannedTime+ledger.OverrunGrace)
 		task.ExtraWork = spec.Power * (runTime - spec.Duration)
 		task.EstimatedDuration = runTime + min(runTime, max(0, ComputeExpiry(task)-now)/2)
