@@ -1,9 +1,13 @@
 package exec
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
@@ -63,5 +67,52 @@ func TestFailureFilesOfASuspendedJobAreCopies(t *testing.T) {
 	j.requireSuccess()
 	if kept := require.Value(os.ReadFile(filepath.Join(locateFailureDirectory(j.Job), "tool"))); string(kept) != "first\n" || j.readLog(joblog.Stdout) != "755 1\n" {
 		t.Errorf("kept content = %q, mode and link count = %q, expected the first line, 755 and 1", kept, j.readLog(joblog.Stdout))
+	}
+}
+
+// mountSmallDisk returns the root of a new file system, and a function that fills it with the file "filler".
+func mountSmallDisk(t *testing.T) (directory string, fillDisk func()) {
+	directory = t.TempDir()
+	if err := unix.Mount("tmpfs", directory, "tmpfs", 0, "size=16m"); errors.Is(err, unix.EPERM) {
+		t.Skip("only root can mount a file system")
+	} else {
+		require.NoError(t, err)
+	}
+	t.Cleanup(func() { require.NoError(t, unix.Unmount(directory, unix.MNT_DETACH)) })
+	return directory, func() {
+		if err := os.WriteFile(filepath.Join(directory, "filler"), make([]byte, 16<<20+1), 0o600); !errors.Is(err, unix.ENOSPC) {
+			t.Fatalf("error = %v, expected ENOSPC", err)
+		}
+	}
+}
+
+func TestJobNeverContinuesWithoutAnOutputThatAFullDiskRefused(t *testing.T) {
+	d, err := New(Config{})
+	sandboxtest.SkipIfUnavailable(t, err)
+	scratchDirectory, fillDisk := mountSmallDisk(t)
+	j := newTestJob(t, &ledgerpb.Task{Epoch: 3, Spec: newLedgerSpec("echo content | umbra stage frame || true; echo > continued")})
+	j.ScratchDirectory = scratchDirectory
+	fillDisk()
+
+	j.start(d)
+
+	if exit := <-j.exits; exit != (driver.Exit{Interrupted: true}) || j.readState("continued") != "" {
+		t.Errorf("exit = %+v, continued = %q, expected an interruption within the call", exit, j.readState("continued"))
+	}
+}
+
+func TestJobInProcessModeThatIgnoresAFullDiskIsInterrupted(t *testing.T) {
+	stateDirectory, fillDisk := mountSmallDisk(t)
+	j := newTestJob(t, &ledgerpb.Task{Epoch: 3, Spec: newLedgerSpec(
+		"touch data; echo ready; until test $(stat -f -c %a .) = 0; do sleep 0.01; done; echo row >> data || true",
+		func(spec *ledgerpb.Spec) { spec.CheckpointMode = umbrav1.CheckpointMode_CHECKPOINT_MODE_PROCESS })})
+	j.StateDirectory = stateDirectory
+	j.startWithEngine()
+	j.waitForOutput("ready")
+
+	fillDisk()
+
+	if exit := <-j.exits; !exit.Interrupted || !strings.Contains(exit.Failure, "disk was full") {
+		t.Errorf("exit = %+v, expected an interruption for the full disk", exit)
 	}
 }

@@ -82,6 +82,10 @@ func (i *instance) answerRequest(ctx context.Context, method, path string, body 
 		err = i.commitCheckpoint(ctx, isLocal)
 	case method == http.MethodPut && isOutput:
 		_, err = i.outputs.stageOutput(ctx, name, body)
+		// A job that ignored the error would commit its state without the output.
+		if driver.IsExhaustion(err) {
+			i.killWithExit(driver.Exit{Interrupted: true})
+		}
 	default:
 		return http.StatusNotFound, "expected POST /checkpoint, PUT /outputs/NAME or GET /epoch\n"
 	}

@@ -73,16 +73,21 @@ func (p *Proxy) forwardRequest(request *http.Request) (status int, body string, 
 			os.Remove(path + suffix)
 		}
 	}()
-	file, err := os.Create(path + partialSuffix)
-	if err != nil {
+	retry := func(operation func() error) error { return operation() }
+	// The agent would not learn of an output that fails here, and the job might go on without it.
+	if request.Method == http.MethodPut {
+		retry = retryWhileFull
+	}
+	var file *os.File
+	if err := retry(func() (err error) { file, err = os.Create(path + partialSuffix); return err }); err != nil {
 		return 0, "", err
 	}
 	line := strings.NewReader(request.Method + " " + request.URL.EscapedPath() + "\n")
-	_, err = io.Copy(file, io.MultiReader(line, io.LimitReader(request.Body, p.MaxBodyBytes+1)))
+	_, err = io.Copy(retryingWriter{file, retry}, io.MultiReader(line, io.LimitReader(request.Body, p.MaxBodyBytes+1)))
 	if err := errors.Join(err, file.Close()); err != nil {
 		return 0, "", err
 	}
-	if err := os.Rename(path+partialSuffix, path+requestSuffix); err != nil {
+	if err := retry(func() error { return os.Rename(path+partialSuffix, path+requestSuffix) }); err != nil {
 		return 0, "", err
 	}
 	if _, err := p.Notifications.Write([]byte{0}); err != nil {

@@ -10,22 +10,38 @@ import (
 // hostMemoryExit is that of a job of which the kernel has killed a process, because the host or an ancestor cgroup lacked memory.
 var hostMemoryExit = Exit{Code: killedCode, Failure: "the host ran out of memory, and its kernel killed the job", IsHostFault: true}
 
-// findDamage returns the exit of a job that has broken a limit or lost a process to the kernel, or nil. The supervisor calls
-// it before it reports a pause or an exit, and one of the two precedes every capture. The periodic checks only end a job sooner.
+// findDamage returns the exit of a job that has broken a limit, lost a process to the kernel or met a full disk, or nil. The
+// supervisor calls it before it reports a pause or an exit, and one of the two precedes every capture.
 // commandExit is nil for a job that is stopped.
 func (j *job) findDamage(commandExit *Exit) *Exit {
 	if j.commandPID == 0 {
 		return nil
 	}
 	if commandExit != nil {
-		return cmp.Or(j.findMemoryKill(), j.checkPolledExit(commandExit), j.checkStorage())
+		exit := cmp.Or(j.findMemoryKill(), j.checkPolledExit(commandExit), j.checkStorage())
+		// A failure commits nothing and keeps its own status, unless it answers the stop signal.
+		if exit == nil && (*commandExit == Exit{} || j.directive.Signal != 0) {
+			return j.fullDisk.checkWrites()
+		}
+		return exit
 	}
 	exit := j.checkMemory()
 	// A measurement visits every file, which would lengthen each pause.
 	if exit == nil && j.storage.mayHaveExceeded(j.setup.StorageBytes, j.storage.measureFreeSpace()) {
-		return j.checkStorage()
+		exit = j.checkStorage()
+	}
+	if exit == nil {
+		return j.checkFullDisk()
 	}
 	return exit
+}
+
+// checkFullDisk blames the job, and not the host, if the job is over its own limit.
+func (j *job) checkFullDisk() *Exit {
+	if exit := j.fullDisk.checkWrites(); exit != nil {
+		return cmp.Or(j.checkStorage(), exit)
+	}
+	return nil
 }
 
 // findMemoryKill returns the exit of a job in whose cgroup the kernel has killed a process, or nil. With version 1 the others keep running.

@@ -75,6 +75,7 @@ type job struct {
 	throttle throttle
 	memory   memoryMeter
 	storage  storageMeter
+	fullDisk fullDiskDetector
 
 	directive directive
 	// commandPID is 0 until the command, or the engine's launcher, starts.
@@ -154,7 +155,7 @@ func (j *job) connectComponents() {
 		j.throttle = &quotaThrottle{group: j.group}
 	}
 	j.memory.namespaces, j.memory.limitBytes, j.memory.sharesNetwork = j.namespaces, j.setup.MemoryBytes, j.setup.AllowNetwork
-	j.storage.tree = j.tree
+	j.storage.tree, j.fullDisk.tree = j.tree, j.tree
 }
 
 func (j *job) killProcesses() {
@@ -324,6 +325,7 @@ func (j *job) startCommand() *Exit {
 	}
 	j.hostMemoryKillCount = countHostMemoryKills()
 	j.storage.measureBytes(j.setup.ExemptsOverhead) // The next measurement counts the job's growth from this one.
+	j.fullDisk.checkWrites()
 	if err := j.launchCommand(); err != nil {
 		return &Exit{Code: notStartedCode, Failure: fmt.Sprintf("start command: %v", err), IsHostFault: driver.IsExhaustion(err) || errors.Is(err, initprocess.ErrEnded)}
 	}

@@ -43,8 +43,8 @@ func (j *job) startMonitors() {
 			memoryInterval = cgroupCheckInterval
 		}
 	}
-	memorySignal, storageSignal := wait.NewSignal(), wait.NewSignal()
-	context.AfterFunc(j.ctx, watcher.watchCounter(readCounter, j.hasRun, memorySignal, storageSignal))
+	memorySignal, storageSignal, diskSignal := wait.NewSignal(), wait.NewSignal(), wait.NewSignal()
+	context.AfterFunc(j.ctx, watcher.watchCounter(readCounter, j.hasRun, memorySignal, storageSignal, diskSignal))
 	go j.monitorLimit(memorySignal, j.checkMemory, func(cost time.Duration) {
 		time.Sleep(memoryCheckCostRatio * cost)
 		sleepUntilTick(memoryInterval)
@@ -52,6 +52,14 @@ func (j *job) startMonitors() {
 	go j.monitorLimit(storageSignal, j.checkStorage, func(cost time.Duration) {
 		mayHaveExceeded := func(freeBytes int64) bool { return j.storage.mayHaveExceeded(j.setup.StorageBytes, freeBytes) }
 		waitForStorageCheck(cost, j.supervisor.countJobs(), j.storage.measureFreeSpace, mayHaveExceeded)
+	})
+	go j.monitorLimit(diskSignal, j.checkFullDisk, func(cost time.Duration) {
+		// The end of a shortage must be seen even for an idle job, whose next write would otherwise count.
+		if j.fullDisk.isDiskFull() {
+			time.Sleep(storageCheckCostRatio * cost)
+			sleepUntilTick(storageCheckInterval)
+			diskSignal.Notify()
+		}
 	})
 }
 
