@@ -88,7 +88,7 @@ A third attempt tried the two ways to keep space for a job, outside Umbra and on
 | A reserve file of 32 MiB, which a watcher deletes within 0.1 s once less than 16 MiB are free | Another process filled a tmpfs of 256 MiB, and took the reserve too. The job got `ENOSPC` in 20 of 20 trials. |
 | A preallocated ext4 image for each job, which `fuse2fs` serves in place of a privileged mount | It would remove the cause. But 64 MiB took 0.65 to 1.23 s instead of 0.18 to 0.22, and 2,000 small files 1.5 to 1.7 s instead of 0.06 to 0.11. It writes no journal, so a power loss could damage the state, and only root could open this host's `/dev/fuse`. |
 
-Neither was kept, and the issue stays open.
+Neither was kept. A [fourth attempt](bug-full-disk-damages-state.md) fixed most cases.
 
 ## A move outlasts its deadline
 
