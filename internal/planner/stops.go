@@ -16,6 +16,7 @@ import (
 
 // completeStop commits the decision that awaited the report.
 func (p *Planner) completeStop(now int64, cellName string, report *ledgerpb.StopReport) *ledgerpb.Result {
+	p.recordSavedPoint(now, cellName, report.LastPoint)
 	old, refusal := p.committer.FindInstance(cellName, report.Instance)
 	if refusal != nil || !ledger.IsStopping(old) {
 		return cmp.Or(refusal, commit.EmptyResult)

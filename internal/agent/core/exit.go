@@ -80,7 +80,11 @@ func (c *Cell) confirmStop(j *job) {
 		c.advanceAbsentJob(j)
 	}
 	if c.isSynchronized {
-		c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_Stop{Stop: &ledgerpb.StopReport{Instance: &ledgerpb.Instance{TaskId: j.id, Epoch: j.task.Epoch}}}})
+		report := &ledgerpb.StopReport{Instance: &ledgerpb.Instance{TaskId: j.id, Epoch: j.task.Epoch}}
+		if j.phase == phaseAbsent {
+			report.LastPoint = j.findUnrecordedPoint()
+		}
+		c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_Stop{Stop: report}})
 		j.stopReportAt = c.now + progressInterval
 		j.wakeBy(j.stopReportAt)
 	}

@@ -257,9 +257,7 @@ func (c *Cell) removeInstance(j *job) {
 	c.dropMove(j)
 	delete(c.reporters, j.report.number)
 	j.instance, j.prepared = instance{}, nil
-	if j.claim == nil {
-		c.dropJobRecord(j)
-	}
+	c.trimJobRecord(j)
 	if o := c.findObject(j.id); o != nil {
 		c.queueObject(o)
 	}
@@ -268,6 +266,9 @@ func (c *Cell) removeInstance(j *job) {
 // advanceAbsentJob cleans up after a predecessor, and then creates the instance
 // or prepares for its arrival.
 func (c *Cell) advanceAbsentJob(j *job) {
+	if j.hasRecord && c.isSynchronized {
+		c.trimJobRecord(j)
+	}
 	switch {
 	case j.operation != nil:
 		if j.task == nil && j.operation.Kind == OperationPrepare || j.isUnpackingArrival && j.task.GetMove().GetSkipsStaging() {

@@ -75,9 +75,9 @@ func (j *job) findSavedPoint(epoch uint64) *ledgerpb.CheckpointReport {
 	return j.savedPoint
 }
 
-// findUnrecordedPoint returns the point that the job's exit report must carry, or nil.
+// findUnrecordedPoint returns the point that the report of the job's exit or eviction must carry, or nil.
 func (j *job) findUnrecordedPoint() *ledgerpb.CheckpointReport {
-	point := j.findSavedPoint(j.epoch)
+	point := j.findSavedPoint(j.task.Epoch)
 	if j.holdsSuccess() || ledger.CompareVersions(point.GetCheckpoint().GetContent(), ledger.GetLastVersion(j.task)) <= 0 {
 		return nil
 	}
@@ -99,6 +99,13 @@ func (c *Cell) ListSavedPoints() (points []*ledgerpb.CheckpointReport) {
 // forgetLostInstance follows a full schedule, which shows what the planner has made of the point that the registration listed.
 func (c *Cell) forgetLostInstance(j *job) {
 	if j.phase == phaseAbsent && j.claim == nil {
+		c.dropJobRecord(j)
+	}
+}
+
+// trimJobRecord deletes the record of a job without an instance, except for a claim, or the point of an evicted instance that the schedule still shows.
+func (c *Cell) trimJobRecord(j *job) {
+	if j.claim == nil && (!c.isOwner(j) || j.findSavedPoint(j.task.Epoch) == nil) {
 		c.dropJobRecord(j)
 	}
 }

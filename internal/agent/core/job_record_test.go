@@ -3,6 +3,7 @@ package core_test
 import (
 	"testing"
 
+	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
 	"github.com/kobalt-orbital/umbra/internal/driver"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -127,5 +128,23 @@ func TestRecordOfALostInstanceEndsWithTheFirstSchedule(t *testing.T) {
 
 	if points := h.cell.ListSavedPoints(); len(points) > 0 || len(h.savedExits) > 0 {
 		t.Errorf("points = %v, records = %v, expected none", points, h.savedExits)
+	}
+}
+
+func TestEvictionAtContactReportsTheLastPoint(t *testing.T) {
+	h, task, _ := startGrantedJob(t)
+	h.saveLocalPoint(1)
+	task.Phase, task.Reservation, task.Eviction = pb.Phase_PHASE_STOPPING, nil, &pb.Eviction{TakesFootprint: true}
+
+	h.connect(task, newObject(1, nil))
+	h.elapse(second / 2)
+
+	if stop := takeReport(h, (*pb.Report).GetStop); stop.LastPoint.GetCheckpoint().GetContent().GetSequence() != 1 || h.savedExits[1] == nil {
+		t.Errorf("stop = %v, record = %v, expected the point of sequence 1 in both", stop, h.savedExits[1])
+	}
+	h.complete(core.OperationStop, core.Result{})
+	h.apply(&agentpb.ScheduleUpdate{RemovedTaskIds: []uint64{1}})
+	if len(h.savedExits) > 0 {
+		t.Errorf("records = %v after the fence, expected none", h.savedExits)
 	}
 }

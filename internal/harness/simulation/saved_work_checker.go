@@ -9,6 +9,14 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+)
+
+const (
+	// restartDuration is the milliseconds from a cell's return to the start of a job from its point.
+	restartDuration = 1_000
+	// resetWaitTolerance covers the milliseconds by which the planner's estimate of a run time may differ.
+	resetWaitTolerance = 100
 )
 
 // savedWorkChecker knows each success and each point that a cell has made durable, whether or not the ledger learns of it.
@@ -17,6 +25,8 @@ type savedWorkChecker struct {
 	// unresolved lists the work whose task has no instanceEnd for it yet, or whose cell has yet to return.
 	unresolved   []*savedWork
 	instanceEnds map[uint64][]*instanceEnd
+	// fenceTimes holds the ledger time at which each task last lost an instance that ran its job.
+	fenceTimes map[uint64]int64
 }
 
 // savedWork is a success or a point in a job's record on a disk.
@@ -34,11 +44,12 @@ type savedWork struct {
 
 // instanceEnd is a revision after which no earlier instance of its task can commit: the task has finished, or has a new instance that runs its job.
 type instanceEnd struct {
-	old, task       *ledgerpb.Task
-	committedAt     time.Duration
-	ledgerTime      int64
-	cells           map[string]*ledgerpb.Cell
-	hasLostProducer bool
+	old, task   *ledgerpb.Task
+	committedAt time.Duration
+	// fencedAt is the ledger time at which the task lost its previous instance.
+	ledgerTime, fencedAt int64
+	cells                map[string]*ledgerpb.Cell
+	hasLostProducer      bool
 }
 
 // recordSavedWork follows the write of a job's record to the cell's disk.
@@ -91,18 +102,21 @@ func (w *savedWork) isEndedBy(end *instanceEnd) bool {
 
 // recordInstanceEnd notes task, which follows old, if it is an instanceEnd. The instance with which a partner delivers a result runs no job.
 func (l *ledgerChecker) recordInstanceEnd(old, task *ledgerpb.Task) {
+	s := &l.savedWork
+	if s.instanceEnds == nil {
+		s.instanceEnds, s.fenceTimes = map[uint64][]*instanceEnd{}, map[uint64]int64{}
+	}
+	if ledger.IsStarted(old) && !isCollecting(old) {
+		s.fenceTimes[task.Id] = l.time
+	}
 	isNewInstance := ledger.IsStarted(task) && (!ledger.IsStarted(old) || task.Epoch != old.Epoch)
 	runsJob := isNewInstance && !isCollecting(task) && (!isHandoff(old, task) || !ledger.HasJobExited(task))
-	if !isLive(old) || !runsJob && isLive(task) {
-		return
+	if isLive(old) && (runsJob || !isLive(task)) {
+		s.instanceEnds[task.Id] = append(s.instanceEnds[task.Id], &instanceEnd{
+			old: old, task: task, committedAt: l.cluster.Now(), ledgerTime: l.time, fencedAt: s.fenceTimes[task.Id], cells: maps.Clone(l.cells),
+			hasLostProducer: slices.ContainsFunc(l.listLastInstance(task.Id), l.hasLostProducer),
+		})
 	}
-	if l.savedWork.instanceEnds == nil {
-		l.savedWork.instanceEnds = map[uint64][]*instanceEnd{}
-	}
-	l.savedWork.instanceEnds[task.Id] = append(l.savedWork.instanceEnds[task.Id], &instanceEnd{
-		old: old, task: task, committedAt: l.cluster.Now(), ledgerTime: l.time, cells: maps.Clone(l.cells),
-		hasLostProducer: slices.ContainsFunc(l.listLastInstance(task.Id), l.hasLostProducer),
-	})
 }
 
 // listLastInstance returns the revisions of the task's last instance that has run its job.
@@ -143,25 +157,34 @@ func (c *cell) isSynchronized() bool {
 	return c.agent.IsAlive() && c.agent.session != nil && c.agent.session.hasSchedule
 }
 
+// getFallback returns the version that the task has kept, or nil.
+func (end *instanceEnd) getFallback() *ledgerpb.Checkpoint {
+	if isLive(end.task) {
+		return ledger.GetResumePoint(end.task)
+	}
+	return ledger.GetResumePoint(end.old)
+}
+
 // isDiscarded reports whether the task could have used the work, and goes on without it at end.
 func (l *ledgerChecker) isDiscarded(work *savedWork, end *instanceEnd) bool {
-	task, resumePoint := end.task, ledger.GetResumePoint(end.task)
-	if !isLive(task) {
-		resumePoint = ledger.GetResumePoint(end.old)
-	}
+	task, fallback := end.task, end.getFallback()
+	isRivalAdopted := work.epoch != work.dispatchedEpoch && ledger.IsStarted(task) && task.Epoch == ledger.GetGrantedEpoch(end.old, task.Cell)
 	switch {
 	case task.Status == ledgerpb.Status_STATUS_SUCCEEDED, task.Status == ledgerpb.Status_STATUS_CANCELLED, end.hasLostProducer:
 		return false
-	case work.version != nil && !l.descendsFrom(work.version.content, resumePoint.GetContent()):
+	case work.disk.rolledBackAt > 0 && (isRivalAdopted || work.disk.rolledBackAt > end.committedAt && work.savedAt > end.committedAt):
+		return false // A rolled-back disk has used a grant that the task no longer had, or beside its partner.
+	case work.version != nil && !l.descendsFrom(work.version.content, fallback.GetContent()):
 		return false // The ledger has a later version, or one of another branch.
 	case work.point == nil:
-		return work.record.ExitedAt <= task.Spec.Deadline
-	case ledger.CompareVersions(work.point.Content, resumePoint.GetContent()) <= 0:
+		isLate := task.Status == ledgerpb.Status_STATUS_FAILED && ledger.IsAtTimeLimit(task.Spec, work.record.WorkDone, work.record.ExitedAt)
+		return work.record.ExitedAt <= task.Spec.Deadline && !isLate
+	case ledger.CompareVersions(work.point.Content, fallback.GetContent()) <= 0, ledger.CompareVersions(work.point.Content, ledger.GetLastVersion(end.old)) < 0:
 		return false
 	case task.Status == ledgerpb.Status_STATUS_REJECTED:
-		// The cell is back at the earliest now.
-		remainingTime := (ledger.ComputeTotalWork(task) - work.point.WorkDone) / task.Spec.Power
-		return max(end.ledgerTime, l.time)+remainingTime < task.Spec.Deadline
+		// Only the point would have left the time, and its cell is back at the earliest now.
+		return end.old.WorkDone < work.point.WorkDone && lifecycle.ComputeRestartExpiry(task, fallback) <= end.ledgerTime &&
+			l.time+restartDuration < lifecycle.ComputeRestartExpiry(task, work.point)
 	}
 	return isLive(task)
 }
@@ -173,20 +196,32 @@ func (l *ledgerChecker) isDispatched(work *savedWork) bool {
 	})
 }
 
-// couldDeliver reports whether record shows the cell as connected and sound, with the agent that has its disk.
-func (c *cell) couldDeliver(record *ledgerpb.Cell) bool {
-	return record.GetLiveness() == ledgerpb.Liveness_LIVENESS_CONNECTED && record.Quarantine == nil && record.Agent.Address == c.name
-}
-
-// mayRecompute reports whether end may run the job again instead of waiting for the work.
+// mayRecompute reports whether end need not have waited for the work any longer. A result is always worth more than a rejection.
 func (l *ledgerChecker) mayRecompute(work *savedWork, end *instanceEnd) bool {
-	if l.isDispatched(work) {
+	record, isDispatched := end.cells[work.cell.name], l.isDispatched(work)
+	switch {
+	case record.GetAgent().GetAddress() != work.cell.name:
+		return true // Another process has the cell's identity, and has stated that it lacks the work.
+	case work.point == nil && !isLive(end.task):
+		return !isDispatched && work.record.ExitedAt > end.ledgerTime
+	case record.Quarantine != nil, !isDispatched && work.savedAt > end.committedAt:
+		return true
+	case record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED:
 		return false
 	}
-	if work.point == nil && !isLive(end.task) {
-		return work.record.ExitedAt > end.ledgerTime
+	isRecorded := work.point != nil && ledger.CompareVersions(work.point.Content, ledger.GetLastVersion(end.task)) == 0
+	return !isDispatched && !isRecorded || end.ledgerTime+resetWaitTolerance >= end.fencedAt+computePromisedWait(work, end)
+}
+
+// computePromisedWait returns for how long a task awaits a silent cell that may have saved work; see docs/checkpoints.md.
+func computePromisedWait(work *savedWork, end *instanceEnd) int64 {
+	fallback := end.getFallback()
+	workDone := work.record.WorkDone
+	if work.point != nil {
+		workDone = work.point.WorkDone
 	}
-	return work.savedAt > end.committedAt || !work.cell.couldDeliver(end.cells[work.cell.name])
+	runTime := (min(workDone, ledger.ComputeTotalWork(end.task)) - fallback.GetWorkDone()) / end.task.Spec.Power
+	return min(4*runTime, 5*60_000, (lifecycle.ComputeRestartExpiry(end.task, fallback)-end.fencedAt)/2)
 }
 
 func (l *ledgerChecker) reportDiscard(work *savedWork, end *instanceEnd) {
@@ -198,8 +233,8 @@ func (l *ledgerChecker) reportDiscard(work *savedWork, end *instanceEnd) {
 	if ledger.IsStarted(end.task) && end.task.Epoch == ledger.GetGrantedEpoch(end.old, end.task.Cell) {
 		outcome = "ADOPTED"
 	}
-	class := fmt.Sprintf("discarded %s: %s dispatched=%t claimed=%t saved_first=%t %v sound=%t", work.getKind(), outcome, l.isDispatched(work), work.epoch != work.dispatchedEpoch,
-		work.savedAt <= end.committedAt, end.cells[work.cell.name].GetLiveness(), work.cell.couldDeliver(end.cells[work.cell.name]))
+	class := fmt.Sprintf("discarded %s: %s dispatched=%t claimed=%t saved_first=%t %v quarantined=%t", work.getKind(), outcome, l.isDispatched(work), work.epoch != work.dispatchedEpoch,
+		work.savedAt <= end.committedAt, end.cells[work.cell.name].GetLiveness(), end.cells[work.cell.name].GetQuarantine() != nil)
 	l.cluster.counters[class]++
 	l.cluster.Logf("%s: %s saved it under epoch %d at %v, and at %v the ledger committed %v", class, work.cell.name, work.epoch, work.savedAt, end.committedAt, taskSummary{end.task})
 }

@@ -1002,8 +1002,10 @@ func (x *JobEndReport) GetInstance() *Instance {
 
 // StopReport answers Task.pending_stop: the instance has no power, and its job has not ended.
 type StopReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Instance      *Instance              `protobuf:"bytes,1,opt,name=instance,proto3" json:"instance,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Instance *Instance              `protobuf:"bytes,1,opt,name=instance,proto3" json:"instance,omitempty"`
+	// The last recovery point of an evicted instance, unless the ledger has it.
+	LastPoint     *CheckpointReport `protobuf:"bytes,2,opt,name=last_point,json=lastPoint,proto3" json:"last_point,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1041,6 +1043,13 @@ func (*StopReport) Descriptor() ([]byte, []int) {
 func (x *StopReport) GetInstance() *Instance {
 	if x != nil {
 		return x.Instance
+	}
+	return nil
+}
+
+func (x *StopReport) GetLastPoint() *CheckpointReport {
+	if x != nil {
+		return x.LastPoint
 	}
 	return nil
 }
@@ -2933,10 +2942,12 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\fresume_point\x18\x02 \x01(\v2\x1e.umbra.ledger.CheckpointReportR\vresumePoint\x12,\n" +
 	"\x04exit\x18\x03 \x01(\v2\x18.umbra.ledger.ExitReportR\x04exit\"B\n" +
 	"\fJobEndReport\x122\n" +
-	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\"@\n" +
+	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\"\x7f\n" +
 	"\n" +
 	"StopReport\x122\n" +
-	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\"j\n" +
+	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\x12=\n" +
+	"\n" +
+	"last_point\x18\x02 \x01(\v2\x1e.umbra.ledger.CheckpointReportR\tlastPoint\"j\n" +
 	"\x11PreparationReport\x122\n" +
 	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\x12!\n" +
 	"\fis_preparing\x18\x02 \x01(\bR\visPreparing\"G\n" +
@@ -3197,50 +3208,51 @@ var file_ledger_ledgerpb_report_proto_depIdxs = []int32{
 	20, // 36: umbra.ledger.HandoffOffer.exit:type_name -> umbra.ledger.ExitReport
 	3,  // 37: umbra.ledger.JobEndReport.instance:type_name -> umbra.ledger.Instance
 	3,  // 38: umbra.ledger.StopReport.instance:type_name -> umbra.ledger.Instance
-	3,  // 39: umbra.ledger.PreparationReport.instance:type_name -> umbra.ledger.Instance
-	3,  // 40: umbra.ledger.RestoreWaitReport.instance:type_name -> umbra.ledger.Instance
-	3,  // 41: umbra.ledger.UnpackingReport.instance:type_name -> umbra.ledger.Instance
-	3,  // 42: umbra.ledger.StateSizeReport.instance:type_name -> umbra.ledger.Instance
-	3,  // 43: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
-	3,  // 44: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
-	38, // 45: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
-	18, // 46: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
-	39, // 47: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
-	3,  // 48: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
-	38, // 49: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
-	18, // 50: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
-	40, // 51: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
-	39, // 52: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
-	19, // 53: umbra.ledger.ExitReport.point:type_name -> umbra.ledger.CheckpointReport
-	5,  // 54: umbra.ledger.ExitReport.claim:type_name -> umbra.ledger.Claim
-	19, // 55: umbra.ledger.ExitReport.last_point:type_name -> umbra.ledger.CheckpointReport
-	3,  // 56: umbra.ledger.MoveProgressReport.instance:type_name -> umbra.ledger.Instance
-	3,  // 57: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
-	29, // 58: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
-	41, // 59: umbra.ledger.InventoryReport.sensed_limit:type_name -> umbra.ledger.LimitStep
-	27, // 60: umbra.ledger.InventoryReport.notices:type_name -> umbra.ledger.TaskNotice
-	42, // 61: umbra.ledger.InventoryReport.previous_record:type_name -> umbra.ledger.Cell
-	26, // 62: umbra.ledger.InventoryReport.discarded_instances:type_name -> umbra.ledger.DiscardedInstance
-	43, // 63: umbra.ledger.DiscardedInstance.logs:type_name -> umbra.ledger.UnsavedLogs
-	44, // 64: umbra.ledger.TaskNotice.amendment:type_name -> umbra.ledger.Amendment
-	29, // 65: umbra.ledger.TaskNotice.requeue:type_name -> umbra.ledger.StoredVersion
-	45, // 66: umbra.ledger.TaskNotice.last_version:type_name -> umbra.ledger.Content
-	44, // 67: umbra.ledger.TaskNotice.final_amendment:type_name -> umbra.ledger.Amendment
-	46, // 68: umbra.ledger.TaskNotice.rejection:type_name -> umbra.ledger.Decision
-	27, // 69: umbra.ledger.TaskNotices.notices:type_name -> umbra.ledger.TaskNotice
-	38, // 70: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	30, // 71: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
-	32, // 72: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
-	43, // 73: umbra.ledger.ListedVersions.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
-	38, // 74: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	30, // 75: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
-	47, // 76: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
-	3,  // 77: umbra.ledger.DrawReport.instance:type_name -> umbra.ledger.Instance
-	78, // [78:78] is the sub-list for method output_type
-	78, // [78:78] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	19, // 39: umbra.ledger.StopReport.last_point:type_name -> umbra.ledger.CheckpointReport
+	3,  // 40: umbra.ledger.PreparationReport.instance:type_name -> umbra.ledger.Instance
+	3,  // 41: umbra.ledger.RestoreWaitReport.instance:type_name -> umbra.ledger.Instance
+	3,  // 42: umbra.ledger.UnpackingReport.instance:type_name -> umbra.ledger.Instance
+	3,  // 43: umbra.ledger.StateSizeReport.instance:type_name -> umbra.ledger.Instance
+	3,  // 44: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
+	3,  // 45: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
+	38, // 46: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
+	18, // 47: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
+	39, // 48: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
+	3,  // 49: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
+	38, // 50: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
+	18, // 51: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
+	40, // 52: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
+	39, // 53: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
+	19, // 54: umbra.ledger.ExitReport.point:type_name -> umbra.ledger.CheckpointReport
+	5,  // 55: umbra.ledger.ExitReport.claim:type_name -> umbra.ledger.Claim
+	19, // 56: umbra.ledger.ExitReport.last_point:type_name -> umbra.ledger.CheckpointReport
+	3,  // 57: umbra.ledger.MoveProgressReport.instance:type_name -> umbra.ledger.Instance
+	3,  // 58: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
+	29, // 59: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
+	41, // 60: umbra.ledger.InventoryReport.sensed_limit:type_name -> umbra.ledger.LimitStep
+	27, // 61: umbra.ledger.InventoryReport.notices:type_name -> umbra.ledger.TaskNotice
+	42, // 62: umbra.ledger.InventoryReport.previous_record:type_name -> umbra.ledger.Cell
+	26, // 63: umbra.ledger.InventoryReport.discarded_instances:type_name -> umbra.ledger.DiscardedInstance
+	43, // 64: umbra.ledger.DiscardedInstance.logs:type_name -> umbra.ledger.UnsavedLogs
+	44, // 65: umbra.ledger.TaskNotice.amendment:type_name -> umbra.ledger.Amendment
+	29, // 66: umbra.ledger.TaskNotice.requeue:type_name -> umbra.ledger.StoredVersion
+	45, // 67: umbra.ledger.TaskNotice.last_version:type_name -> umbra.ledger.Content
+	44, // 68: umbra.ledger.TaskNotice.final_amendment:type_name -> umbra.ledger.Amendment
+	46, // 69: umbra.ledger.TaskNotice.rejection:type_name -> umbra.ledger.Decision
+	27, // 70: umbra.ledger.TaskNotices.notices:type_name -> umbra.ledger.TaskNotice
+	38, // 71: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	30, // 72: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
+	32, // 73: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
+	43, // 74: umbra.ledger.ListedVersions.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
+	38, // 75: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	30, // 76: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
+	47, // 77: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
+	3,  // 78: umbra.ledger.DrawReport.instance:type_name -> umbra.ledger.Instance
+	79, // [79:79] is the sub-list for method output_type
+	79, // [79:79] is the sub-list for method input_type
+	79, // [79:79] is the sub-list for extension type_name
+	79, // [79:79] is the sub-list for extension extendee
+	0,  // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_report_proto_init() }
