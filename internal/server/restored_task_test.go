@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"io"
+	"strings"
 	"testing"
 
 	"google.golang.org/grpc"
@@ -87,9 +88,13 @@ func TestRestoredTaskThatNeverStartedHasEmptyLogs(t *testing.T) {
 	require.Value(umbrav1.NewBackupServiceClient(c.operator).FinishRestore(ctx, &umbrav1.FinishRestoreRequest{Force: true}))
 	require.Value(c.tenant.Tasks.CancelTask(ctx, &umbrav1.CancelTaskRequest{RequestId: "program"}))
 
-	_, err := require.Value(umbrav1.NewOutputServiceClient(c.operator).ReadLogs(ctx, &umbrav1.ReadLogsRequest{Tenant: testTenant, RequestId: "program"})).Recv()
+	stream := require.Value(umbrav1.NewOutputServiceClient(c.operator).ReadLogs(ctx, &umbrav1.ReadLogsRequest{Tenant: testTenant, RequestId: "program"}))
 
-	if !errors.Is(err, io.EOF) {
+	// The finish was forced, so a cell may have run the program after the backup.
+	if response := require.Value(stream.Recv()); len(response.Data) > 0 || !strings.Contains(response.Loss, "may be incomplete") {
+		t.Errorf("response = %v, expected only the notice of a lost disk", response)
+	}
+	if _, err := stream.Recv(); !errors.Is(err, io.EOF) {
 		t.Errorf("error = %v, expected the end of empty logs", err)
 	}
 }
