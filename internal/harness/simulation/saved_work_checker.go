@@ -132,7 +132,8 @@ func (l *ledgerChecker) listLastInstance(id uint64) (revisions []*ledgerpb.Task)
 // checkSavedWork follows each transaction.
 func (l *ledgerChecker) checkSavedWork() {
 	l.savedWork.unresolved = slices.DeleteFunc(l.savedWork.unresolved, func(work *savedWork) bool {
-		if work.isDestroyed() {
+		// A second process with the cell's identity states that the cell lacks the work.
+		if agent := l.cells[work.cell.name].GetAgent(); work.isDestroyed() || agent.GetAddress() != work.cell.name {
 			return true
 		}
 		ends := l.savedWork.instanceEnds[work.record.Instance.TaskId]
@@ -189,28 +190,20 @@ func (l *ledgerChecker) isDiscarded(work *savedWork, end *instanceEnd) bool {
 	return isLive(task)
 }
 
-// isDispatched reports whether the ledger has let the work's instance run out of contact.
-func (l *ledgerChecker) isDispatched(work *savedWork) bool {
-	return slices.ContainsFunc(l.revisions[work.record.Instance.TaskId], func(task *ledgerpb.Task) bool {
-		return task.Epoch == work.dispatchedEpoch && ledger.GetDispatch(task) != nil
-	})
-}
-
 // mayRecompute reports whether end need not have waited for the work any longer. A result is always worth more than a rejection.
 func (l *ledgerChecker) mayRecompute(work *savedWork, end *instanceEnd) bool {
-	record, isDispatched := end.cells[work.cell.name], l.isDispatched(work)
+	record := end.cells[work.cell.name]
 	switch {
-	case record.GetAgent().GetAddress() != work.cell.name:
-		return true // Another process has the cell's identity, and has stated that it lacks the work.
 	case work.point == nil && !isLive(end.task):
-		return !isDispatched && work.record.ExitedAt > end.ledgerTime
-	case record.Quarantine != nil, !isDispatched && work.savedAt > end.committedAt:
+		return !record.IsSilentSinceGap && work.record.ExitedAt > end.ledgerTime
+	case record.Quarantine != nil, !record.IsSilentSinceGap && work.savedAt > end.committedAt:
 		return true
 	case record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED:
 		return false
 	}
+	// Nothing tells the ledger of unreported work on a cell that has fallen silent outside a gap.
 	isRecorded := work.point != nil && ledger.CompareVersions(work.point.Content, ledger.GetLastVersion(end.task)) == 0
-	return !isDispatched && !isRecorded || end.ledgerTime+resetWaitTolerance >= end.fencedAt+computePromisedWait(work, end)
+	return !record.IsSilentSinceGap && !isRecorded || end.ledgerTime+resetWaitTolerance >= end.fencedAt+computePromisedWait(work, end)
 }
 
 // computePromisedWait returns for how long a task awaits a silent cell that may have saved work; see docs/checkpoints.md.
@@ -233,7 +226,7 @@ func (l *ledgerChecker) reportDiscard(work *savedWork, end *instanceEnd) {
 	if ledger.IsStarted(end.task) && end.task.Epoch == ledger.GetGrantedEpoch(end.old, end.task.Cell) {
 		outcome = "ADOPTED"
 	}
-	class := fmt.Sprintf("discarded %s: %s dispatched=%t claimed=%t saved_first=%t %v quarantined=%t", work.getKind(), outcome, l.isDispatched(work), work.epoch != work.dispatchedEpoch,
+	class := fmt.Sprintf("discarded %s: %s gap=%t claimed=%t saved_first=%t %v quarantined=%t", work.getKind(), outcome, end.cells[work.cell.name].IsSilentSinceGap, work.epoch != work.dispatchedEpoch,
 		work.savedAt <= end.committedAt, end.cells[work.cell.name].GetLiveness(), end.cells[work.cell.name].GetQuarantine() != nil)
 	l.cluster.counters[class]++
 	l.cluster.Logf("%s: %s saved it under epoch %d at %v, and at %v the ledger committed %v", class, work.cell.name, work.epoch, work.savedAt, end.committedAt, taskSummary{end.task})
