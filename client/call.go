@@ -97,6 +97,12 @@ type attempt struct {
 func (c *Client) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
 	ctx, cancelTimeout := c.applyRetryTimeout(ctx)
 	defer cancelTimeout()
+	if deletion, _ := request.(*umbrav1.DeleteArtifactRequest); deletion != nil && deletion.Generation == 0 {
+		var err error
+		if request, err = c.bindDeletion(ctx, deletion, options); err != nil {
+			return err
+		}
+	}
 	ctx, cancelAttempts := context.WithCancel(addIdempotencyKey(ctx, method))
 	shard := c.findRequestShard(request)
 	call := &unaryCall{

@@ -87,7 +87,7 @@ func convertArtifact(object *ledgerpb.Object) *umbrav1.Artifact {
 		CreatedAt:   convert.ToTimestamp(object.CreatedAt),
 		ExpiresAt:   convert.ToTimestamp(max(object.ExpiresAt, object.PinnedUntil)),
 		PinnedUntil: convert.ToTimestamp(object.PinnedUntil),
-		OriginCell:  ledger.GetActiveOrigin(object), OnlyPlatform: object.HomePlatform,
+		OriginCell:  ledger.GetActiveOrigin(object), OnlyPlatform: object.HomePlatform, Generation: object.Id,
 	}
 	for _, replica := range object.Replicas {
 		if replica.Verified {
@@ -272,7 +272,8 @@ func (s *artifactService) DeleteArtifact(ctx context.Context, request *umbrav1.D
 		return nil, err
 	}
 	err = deleteUnusedArtifact(key.Name, func() (bool, error) { return s.releaseUnusedPin(ctx, key) }, func() error {
-		_, err := s.changeArtifact(ctx, key, &ledgerpb.ArtifactCommand{CallId: deriveCallID(ctx, key.Name), Kind: &ledgerpb.ArtifactCommand_Delete{Delete: true}}, newArtifactAudit(ctx, key))
+		command := &ledgerpb.ArtifactCommand{CallId: deriveCallID(ctx, key.Name), ObjectId: request.Generation, Kind: &ledgerpb.ArtifactCommand_Delete{Delete: true}}
+		_, err := s.changeArtifact(ctx, key, command, newArtifactAudit(ctx, key))
 		return err
 	})
 	return &umbrav1.DeleteArtifactResponse{}, err

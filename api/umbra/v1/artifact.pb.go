@@ -43,7 +43,9 @@ type Artifact struct {
 	// The cell on which it was ingested, while that is one of its replicas.
 	OriginCell string `protobuf:"bytes,440,opt,name=origin_cell,json=originCell,proto3" json:"origin_cell,omitempty"`
 	// If set, every copy is on this platform.
-	OnlyPlatform  string `protobuf:"bytes,441,opt,name=only_platform,json=onlyPlatform,proto3" json:"only_platform,omitempty"`
+	OnlyPlatform string `protobuf:"bytes,441,opt,name=only_platform,json=onlyPlatform,proto3" json:"only_platform,omitempty"`
+	// Distinguishes this artifact from every other that has had or will have its name.
+	Generation    uint64 `protobuf:"varint,610,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -160,6 +162,13 @@ func (x *Artifact) GetOnlyPlatform() string {
 		return x.OnlyPlatform
 	}
 	return ""
+}
+
+func (x *Artifact) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
 }
 
 type CreateArtifactRequest struct {
@@ -748,9 +757,12 @@ func (x *ReadArtifactResponse) GetData() []byte {
 }
 
 type DeleteArtifactRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Tenant        string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Tenant string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// Unless 0, an artifact with another generation stays, and the call fails with not_found. A delayed
+	// attempt then never deletes a later upload. The clients set it from GetArtifact.
+	Generation    uint64 `protobuf:"varint,610,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -799,6 +811,13 @@ func (x *DeleteArtifactRequest) GetTenant() string {
 	return ""
 }
 
+func (x *DeleteArtifactRequest) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 type DeleteArtifactResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -839,7 +858,7 @@ var File_umbra_v1_artifact_proto protoreflect.FileDescriptor
 
 const file_umbra_v1_artifact_proto_rawDesc = "" +
 	"\n" +
-	"\x17umbra/v1/artifact.proto\x12\bumbra.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x9f\x04\n" +
+	"\x17umbra/v1/artifact.proto\x12\bumbra.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc0\x04\n" +
 	"\bArtifact\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -856,7 +875,10 @@ const file_umbra_v1_artifact_proto_rawDesc = "" +
 	"\x06labels\x18\x88\x04 \x03(\v2\x1e.umbra.v1.Artifact.LabelsEntryR\x06labels\x12 \n" +
 	"\vorigin_cell\x18\xb8\x03 \x01(\tR\n" +
 	"originCell\x12$\n" +
-	"\ronly_platform\x18\xb9\x03 \x01(\tR\fonlyPlatform\x1a9\n" +
+	"\ronly_platform\x18\xb9\x03 \x01(\tR\fonlyPlatform\x12\x1f\n" +
+	"\n" +
+	"generation\x18\xe2\x04 \x01(\x04R\n" +
+	"generation\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe6\x02\n" +
@@ -903,10 +925,13 @@ const file_umbra_v1_artifact_proto_rawDesc = "" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x03R\x06offset\"*\n" +
 	"\x14ReadArtifactResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"C\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"d\n" +
 	"\x15DeleteArtifactRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06tenant\x18\x02 \x01(\tR\x06tenant\"\x18\n" +
+	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1f\n" +
+	"\n" +
+	"generation\x18\xe2\x04 \x01(\x04R\n" +
+	"generation\"\x18\n" +
 	"\x16DeleteArtifactResponse2\xff\x03\n" +
 	"\x0fArtifactService\x12S\n" +
 	"\x0eCreateArtifact\x12\x1f.umbra.v1.CreateArtifactRequest\x1a .umbra.v1.CreateArtifactResponse\x12S\n" +

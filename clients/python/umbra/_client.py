@@ -527,7 +527,10 @@ class Client:
 
     def delete_artifact(self, name: str) -> None:
         """Delete an artifact that no unfinished task needs."""
-        self._transport.call("ArtifactService/DeleteArtifact", {"tenant": self._tenant, "name": name})
+        key = {"tenant": self._tenant, "name": name}
+        # With the generation, an attempt that arrives late deletes no later upload.
+        generation = self._transport.call("ArtifactService/GetArtifact", key)["artifact"]["generation"]
+        self._transport.call("ArtifactService/DeleteArtifact", {**key, "generation": generation})
 
     def list_outputs(self, request_id: str, *, checkpoint_state: bool = False) -> dict[str, int]:
         """Return the size in bytes of each committed output, by name.

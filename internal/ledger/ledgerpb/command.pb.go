@@ -1386,7 +1386,9 @@ type ArtifactCommand struct {
 	// As AuditRecord.call_id, among the tenant's calls.
 	CallId uint64 `protobuf:"fixed64,7,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	// With pin_until, the latest ledger time that the server has seen on any shard. The submission deadline allows for it.
-	LatestTime    int64 `protobuf:"varint,120,opt,name=latest_time,json=latestTime,proto3" json:"latest_time,omitempty"`
+	LatestTime int64 `protobuf:"varint,120,opt,name=latest_time,json=latestTime,proto3" json:"latest_time,omitempty"`
+	// With delete, unless 0, the id of the only object that it may delete.
+	ObjectId      uint64 `protobuf:"varint,610,opt,name=object_id,json=objectId,proto3" json:"object_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1497,6 +1499,13 @@ func (x *ArtifactCommand) GetCallId() uint64 {
 func (x *ArtifactCommand) GetLatestTime() int64 {
 	if x != nil {
 		return x.LatestTime
+	}
+	return 0
+}
+
+func (x *ArtifactCommand) GetObjectId() uint64 {
+	if x != nil {
+		return x.ObjectId
 	}
 	return 0
 }
@@ -1942,7 +1951,7 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\x14FinishRestoreCommand\x12\x14\n" +
 	"\x05force\x18\x01 \x01(\bR\x05force\"D\n" +
 	"\x0fSettingsCommand\x121\n" +
-	"\bsettings\x18\x01 \x03(\v2\x15.umbra.ledger.SettingR\bsettings\"\xdd\x02\n" +
+	"\bsettings\x18\x01 \x03(\v2\x15.umbra.ledger.SettingR\bsettings\"\xfb\x02\n" +
 	"\x0fArtifactCommand\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x126\n" +
@@ -1953,7 +1962,8 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\x05unpin\x182 \x01(\v2\x1b.umbra.ledger.UnpinArtifactH\x00R\x05unpin\x12\x17\n" +
 	"\acall_id\x18\a \x01(\x06R\x06callId\x12\x1f\n" +
 	"\vlatest_time\x18x \x01(\x03R\n" +
-	"latestTimeB\x06\n" +
+	"latestTime\x12\x1c\n" +
+	"\tobject_id\x18\xe2\x04 \x01(\x04R\bobjectIdB\x06\n" +
 	"\x04kind\"\x80\x01\n" +
 	"\rUnpinArtifact\x12!\n" +
 	"\fpinned_until\x18\x01 \x01(\x03R\vpinnedUntil\x12\x1b\n" +

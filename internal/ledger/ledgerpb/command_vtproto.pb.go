@@ -1418,6 +1418,13 @@ func (m *ArtifactCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.ObjectId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ObjectId))
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.LatestTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestTime))
 		i--
@@ -2484,6 +2491,9 @@ func (m *ArtifactCommand) SizeVT() (n int) {
 	}
 	if m.LatestTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LatestTime))
+	}
+	if m.ObjectId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ObjectId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5696,6 +5706,25 @@ func (m *ArtifactCommand) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LatestTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 610:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObjectId", wireType)
+			}
+			m.ObjectId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ObjectId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -31,6 +31,9 @@ func (m *Manager) ChangeArtifact(now int64, command *ledgerpb.ArtifactCommand) *
 	if old == nil {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_NOT_FOUND, "artifact %q does not exist", command.Name)
 	}
+	if command.ObjectId != 0 && command.ObjectId != old.Id {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_NOT_FOUND, "artifact %q has generation=%d, which is not the one to delete", command.Name, old.Id)
+	}
 	object := proto.CloneOf(old)
 	switch kind := command.Kind.(type) {
 	case *ledgerpb.ArtifactCommand_Commit:
