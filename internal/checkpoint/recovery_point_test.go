@@ -37,3 +37,17 @@ func TestRecoveryPointSkipsStoredChunksAndCheckpointReadsThem(t *testing.T) {
 	}
 	requireRestores(t, partner.store, Version{1, 3}, source)
 }
+
+func TestPeriodicPointReplacesSharedChunkThatIsCorrupt(t *testing.T) {
+	t.Parallel()
+	store, source := NewStore(t.TempDir()), createSource(t, maxAlwaysCheckedBytes+1)
+	capturePoint := func(sequence uint64) {
+		require.Value(store.Capture(t.Context(), CaptureRequest{Object: testObject, Version: Version{1, sequence}, State: source, Metadata: []byte("label"), IsRecoveryPoint: true}))
+	}
+	capturePoint(1)
+	corruptChunk(t, store, 0)
+
+	capturePoint(2)
+
+	require.ExpectedFailure(t, "periodic-point-skips-old-chunks", store.ScrubVersions(t.Context(), testObject, Version{1, 2}))
+}

@@ -38,7 +38,9 @@ type writer struct {
 	checked *checkedChunks
 	// isRecoveryPoint leaves the stored chunks of a large version to the scrub.
 	isRecoveryPoint bool
-	seals           errgroup.Group
+	// evictions has a *sync.Once for each *pack whose chunks the writer has checked.
+	evictions sync.Map
+	seals     errgroup.Group
 	// openPacks holds the unsealed packs that no call is writing to. A nil element
 	// stands for one that has not been created.
 	openPacks chan *pack
@@ -75,11 +77,26 @@ func (w *writer) hasChunk(c chunk, scratch *buffer) bool {
 	if !exists || w.isLarge && w.isRecoveryPoint || w.checked.contains(c.digest) {
 		return exists && stored.size == c.size
 	}
+	w.evictPackOnce(stored.pack)
 	if _, err := w.object.readChunk(c, scratch); err != nil {
 		return false
 	}
 	w.checked.addChunks(c)
 	return true
+}
+
+// evictPackOnce drops p from the page cache before the writer's first read of it, so that a receipt covers what the disk holds now.
+func (w *writer) evictPackOnce(p *pack) {
+	once, exists := w.evictions.Load(p)
+	if !exists {
+		once, _ = w.evictions.LoadOrStore(p, new(sync.Once))
+	}
+	once.(*sync.Once).Do(func() {
+		// The read that follows meets the same error of the file, and fadvise fails only for an invalid descriptor.
+		if file, err := p.openFile(); err == nil {
+			_ = evictFromCache(file.File)
+		}
+	})
 }
 
 // findMissingChunks returns the chunks that must be added, in the given order.

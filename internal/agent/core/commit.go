@@ -202,7 +202,9 @@ func (j *job) describeCapture() *Operation {
 	}
 	operation := &Operation{
 		Kind: OperationCapture, Content: pending.content, Purpose: pending.purpose, WorkDone: pending.workDone, OutputCount: j.outputCount,
-		HasFailed: j.exit.GetExitCode() != 0 || j.exit.GetFailure() != "", IsPoint: pending.level != levelAcknowledged, Ancestry: pending.ancestry,
+		HasFailed: j.exit.GetExitCode() != 0 || j.exit.GetFailure() != "", Ancestry: pending.ancestry,
+		// A version that answers a call of the job is verified whole, whatever its level.
+		IsPoint: pending.level != levelAcknowledged && pending.requestID <= j.answeredRequestID,
 	}
 	if operation.Original = pending.original; pending.purpose == PurposeResult && pending.original == nil {
 		operation.Exit = &ledgerpb.StoredExit{

@@ -138,6 +138,7 @@ type Operation struct {
 	// IsFinal tells a check or a fetch that no job will resume from Content.
 	IsFinal bool
 	// IsPoint tells that Content is a recovery point. A fetch then deletes nothing, and a capture or a replication verifies only new chunks.
+	// The capture of a point that the job has requested does not have it.
 	IsPoint bool
 	// MinimizesBytes tells a replication that bandwidth has a price, and that no job waits for it.
 	MinimizesBytes bool

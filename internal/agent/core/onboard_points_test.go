@@ -97,3 +97,15 @@ func TestLaterPointsOutOfContactNeedUnreservedStorage(t *testing.T) {
 		}
 	}
 }
+
+func TestRequestedLocalPointIsVerifiedWhole(t *testing.T) {
+	h := newHarness(t)
+	task, _ := h.startJob(1, hour)
+
+	h.cell.RequestLocalPoint(task.Id, task.Epoch)
+	h.cell.Advance(h.now)
+
+	if operation := h.findOperation(core.OperationCapture); operation == nil || operation.IsPoint {
+		t.Errorf("capture = %+v, expected one that verifies the stored chunks too", operation)
+	}
+}
