@@ -27,6 +27,16 @@ const (
 	minorityTimeout = 100 * time.Millisecond
 )
 
+// DirectoryRevisionHeader is the request header with the highest revision of the directory that the client's servers report.
+// A server that was rolled back to when it was a shard's only replica refuses the call, which it would otherwise decide alone.
+const DirectoryRevisionHeader = "umbra-directory-revision"
+
+// directoryReport is one server's ListRevokedServersResponse.DirectoryRevision.
+type directoryReport struct {
+	reporter serverIdentity
+	revision uint64
+}
+
 // serverIdentity is what a server's certificate asserts.
 type serverIdentity struct {
 	name       string
@@ -78,9 +88,17 @@ type revocationChecker struct {
 	mutex sync.Mutex
 	// lists omits the empty ones, and is nil if all are.
 	lists atomic.Pointer[revocationLists]
+	// reports has revision 0 for a server that did not answer its last request, since a forced recovery may have discarded its directory.
+	reports map[*endpoint]directoryReport
+	// headers has DirectoryRevisionHeader. Its map is immutable.
+	headers atomic.Pointer[map[string]string]
 }
 
-func newRevocationChecker() *revocationChecker { return &revocationChecker{ready: make(chan struct{})} }
+func newRevocationChecker() *revocationChecker {
+	checker := &revocationChecker{ready: make(chan struct{}), reports: map[*endpoint]directoryReport{}}
+	checker.headers.Store(new(map[string]string))
+	return checker
+}
 
 func (r *revocationChecker) RequireTransportSecurity() bool { return false }
 
@@ -97,7 +115,7 @@ func (r *revocationChecker) GetRequestMetadata(ctx context.Context, _ ...string)
 			return nil, status.Errorf(codes.Unavailable, "the certificate of server/%s is revoked", server.name)
 		}
 	}
-	return nil, nil
+	return *r.headers.Load(), nil
 }
 
 func (r *revocationChecker) waitUntilReady(ctx context.Context) error {
@@ -146,9 +164,9 @@ func (r *revocationChecker) fetchList(ctx context.Context, server *endpoint) boo
 	defer cancel()
 	var answering peer.Peer
 	response, err := umbrav1.NewClusterServiceClient(server.connection).ListRevokedServers(ctx, &umbrav1.ListRevokedServersRequest{}, grpc.Peer(&answering))
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	if len(response.GetMinGenerations()) > 0 {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
 		lists := revocationLists{}
 		if previous := r.lists.Load(); previous != nil {
 			maps.Copy(lists, *previous)
@@ -156,5 +174,19 @@ func (r *revocationChecker) fetchList(ctx context.Context, server *endpoint) boo
 		lists[readServerIdentity(answering.AuthInfo)] = response.MinGenerations
 		r.lists.Store(&lists)
 	}
+	r.reports[server] = directoryReport{readServerIdentity(answering.AuthInfo), response.GetDirectoryRevision()}
+	r.updateHeaders()
 	return err == nil
+}
+
+// updateHeaders requires mutex.
+func (r *revocationChecker) updateHeaders() {
+	var revision uint64
+	lists := r.lists.Load()
+	for _, report := range r.reports {
+		if lists == nil || !lists.isRevoked(report.reporter) {
+			revision = max(revision, report.revision)
+		}
+	}
+	r.headers.Store(&map[string]string{DirectoryRevisionHeader: strconv.FormatUint(revision, 10)})
 }

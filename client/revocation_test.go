@@ -1,6 +1,35 @@
 package client
 
-import "testing"
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"google.golang.org/grpc/metadata"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
+)
+
+type directoryService struct {
+	currentClusterService
+	revision uint64
+}
+
+func (s directoryService) ListRevokedServers(context.Context, *umbrav1.ListRevokedServersRequest) (*umbrav1.ListRevokedServersResponse, error) {
+	return &umbrav1.ListRevokedServersResponse{DirectoryRevision: s.revision}, nil
+}
+
+func TestCallHasTheHighestDirectoryRevisionOfTheServers(t *testing.T) {
+	getTask := func(ctx context.Context) (*umbrav1.Task, error) {
+		return &umbrav1.Task{RequestId: slices.Max(append(metadata.ValueFromIncomingContext(ctx, DirectoryRevisionHeader), ""))}, nil
+	}
+	c := connectTo(t, &fakeServer{cluster: directoryService{revision: 1}, getTask: getTask}, &fakeServer{cluster: directoryService{revision: 7}, getTask: getTask})
+
+	require.WaitUntil(t, "a call has revision 7", func() bool {
+		return require.Value(c.Tasks.GetTask(t.Context(), &umbrav1.GetTaskRequest{})).Task.RequestId == "7"
+	})
+}
 
 func TestOneReportRevokesAServerUnlessMoreServersListItsReporter(t *testing.T) {
 	first, second, revoked := serverIdentity{"a", 0}, serverIdentity{"b", 0}, serverIdentity{"c", 4}

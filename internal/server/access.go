@@ -140,6 +140,9 @@ func (s *Server) authorizeCall(ctx context.Context, method string) (*caller, err
 	if origin.role&allowed == 0 {
 		return nil, status.Errorf(codes.PermissionDenied, "the role %s may not call %s", origin.describeRole(), method[1:])
 	}
+	if err := s.checkCallerDirectory(ctx); err != nil {
+		return nil, err
+	}
 	return origin, nil
 }
 

@@ -9,8 +9,9 @@ import (
 )
 
 func (s *clusterService) ListRevokedServers(context.Context, *umbrav1.ListRevokedServersRequest) (*umbrav1.ListRevokedServersResponse, error) {
-	response := &umbrav1.ListRevokedServersResponse{MinGenerations: map[string]uint64{}}
-	for node, generation := range s.loadView().RevokedNodes {
+	current := s.loadView()
+	response := &umbrav1.ListRevokedServersResponse{MinGenerations: map[string]uint64{}, DirectoryRevision: current.Revision}
+	for node, generation := range current.RevokedNodes {
 		if name, isServer := strings.CutPrefix(node, pki.Identity{Role: pki.RoleServer}.String()); isServer {
 			response.MinGenerations[name] = generation
 		}

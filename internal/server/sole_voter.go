@@ -7,11 +7,14 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"strconv"
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/base/durable"
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory/directorypb"
@@ -30,6 +33,29 @@ func (s *directoryCache) getAssignment(shardID uint32) consensus.Assignment {
 		assignment.Servers = append(assignment.Servers, server.Name)
 	}
 	return assignment
+}
+
+// checkCallerDirectory refuses a call if this server takes itself for a shard's only replica, and the caller has seen a later
+// directory on another server. Nothing on a machine that was rolled back whole shows that the shard has grown since.
+func (s *directoryCache) checkCallerDirectory(ctx context.Context) error {
+	current := s.loadView()
+	shardID := slices.IndexFunc(current.Shards, func(layout *directorypb.Shard) bool { return len(layout.Replicas) == 1 && layout.Replicas[0] == s.name })
+	if shardID < 0 {
+		return nil
+	}
+	header := cmp.Or(metadata.ValueFromIncomingContext(ctx, client.DirectoryRevisionHeader)...)
+	if header == "" {
+		return nil
+	}
+	revision, err := strconv.ParseUint(header, 10, 64)
+	if err != nil {
+		return status.Errorf(codes.InvalidArgument, "the header %s is %.40q, expected a decimal number", client.DirectoryRevisionHeader, header)
+	}
+	if revision > current.Revision {
+		return status.Errorf(codes.Unavailable, "server %s is the only replica of shard %d at directory revision %d, but another server has revision %d",
+			s.name, shardID, current.Revision, revision)
+	}
+	return nil
 }
 
 // joinReplicatedMarkerPath returns the path of an empty file that exists while the shard may have a voter besides this server.

@@ -1761,8 +1761,11 @@ type ListRevokedServersResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By the common name of a certificate's subject, the lowest serialNumber of that subject that is valid.
 	MinGenerations map[string]uint64 `protobuf:"bytes,1,rep,name=min_generations,json=minGenerations,proto3" json:"min_generations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The revision of the server's copy of the directory. A client that sends the highest one in the header
+	// Umbra-Directory-Revision is refused by a shard's only replica whose copy is older.
+	DirectoryRevision uint64 `protobuf:"varint,610,opt,name=directory_revision,json=directoryRevision,proto3" json:"directory_revision,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListRevokedServersResponse) Reset() {
@@ -1800,6 +1803,13 @@ func (x *ListRevokedServersResponse) GetMinGenerations() map[string]uint64 {
 		return x.MinGenerations
 	}
 	return nil
+}
+
+func (x *ListRevokedServersResponse) GetDirectoryRevision() uint64 {
+	if x != nil {
+		return x.DirectoryRevision
+	}
+	return 0
 }
 
 var File_umbra_v1_cluster_proto protoreflect.FileDescriptor
@@ -1906,9 +1916,10 @@ const file_umbra_v1_cluster_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05force\x18\x03 \x01(\bR\x05force\"\x14\n" +
 	"\x12RevokeNodeResponse\"\x1b\n" +
-	"\x19ListRevokedServersRequest\"\xc2\x01\n" +
+	"\x19ListRevokedServersRequest\"\xf2\x01\n" +
 	"\x1aListRevokedServersResponse\x12a\n" +
-	"\x0fmin_generations\x18\x01 \x03(\v28.umbra.v1.ListRevokedServersResponse.MinGenerationsEntryR\x0eminGenerations\x1aA\n" +
+	"\x0fmin_generations\x18\x01 \x03(\v28.umbra.v1.ListRevokedServersResponse.MinGenerationsEntryR\x0eminGenerations\x12.\n" +
+	"\x12directory_revision\x18\xe2\x04 \x01(\x04R\x11directoryRevision\x1aA\n" +
 	"\x13MinGenerationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01*h\n" +

@@ -8,12 +8,14 @@ import select
 import socket
 import tempfile
 import threading
+import time
 import unittest
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, contextmanager, suppress
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta, timezone
+from http.client import HTTPSConnection
 from pathlib import Path
 from typing import Any
 from unittest import mock
@@ -323,6 +325,33 @@ class ClientTest(unittest.TestCase):
         lists = {first: {"c": 5}, second: {"c": 5}, revoked: {"a": 9, "b": 9}}
         verdicts = [is_revoked(lists, server) for server in (first, second, revoked, ServerIdentity("c", 5))]
         self.assertEqual(verdicts, [False, False, True, False])
+
+    def test_calls_carry_the_directory_revision(self) -> None:
+        client = self.connect_to(self.config["endpoints"])
+        deadline = time.monotonic() + 60
+        with mock.patch.object(HTTPSConnection, "request", autospec=True, side_effect=HTTPSConnection.request) as send:
+            while not any(
+                int(call.args[-1].get("Umbra-Directory-Revision", 0))
+                for call in send.call_args_list
+                if call.args[1] == "POST"
+            ):
+                self.assertLess(time.monotonic(), deadline, "no call has a revision")
+                client.list_artifacts()
+
+    def test_late_deletion_spares_a_later_upload(self) -> None:
+        path = self.directory / "replaced"
+        path.write_bytes(b"data")
+        self.client.upload(path)
+        transport = self.client._transport
+        with mock.patch.object(transport, "call", wraps=transport.call) as call:
+            self.client.delete_artifact("replaced")
+        self.client.upload(path)
+
+        with self.assertRaisesRegex(umbra.UmbraError, "not_found"):
+            transport.call(*call.call_args.args)
+
+        self.assertIn("replaced", self.client.list_artifacts())
+        self.client.delete_artifact("replaced")
 
     def test_outputs_stay_in_their_directory(self) -> None:
         results = self.directory / "results"

@@ -56,6 +56,8 @@ class RevocationChecker:
     def __init__(self, addresses: Sequence[str], tls_context: ssl.SSLContext) -> None:
         self._addresses, self._tls_context = addresses, tls_context
         self._lists: dict[ServerIdentity, dict[str, int]] = {}
+        # By address, the servers that answered their last request, each with the revision of its directory.
+        self._directory_revisions: dict[str, tuple[ServerIdentity, int]] = {}
         self._refresh_lock = threading.Lock()
         self._expiry_time = time.monotonic()
 
@@ -66,6 +68,11 @@ class RevocationChecker:
                 validity_seconds = REFRESH_SECONDS if self._refresh_lists() else FETCH_TIMEOUT_SECONDS
                 self._expiry_time = time.monotonic() + validity_seconds
         return is_revoked(self._lists.copy(), server)
+
+    def get_directory_revision(self) -> int:
+        """Return the highest revision of the directory that a valid server reports, or 0."""
+        lists, reports = self._lists.copy(), self._directory_revisions.copy().values()
+        return max((revision for reporter, revision in reports if not is_revoked(lists, reporter)), default=0)
 
     def _refresh_lists(self) -> bool:
         """Report whether a majority of the servers answered."""
@@ -89,9 +96,11 @@ class RevocationChecker:
                 headers = {"Content-Type": "application/json"}
                 connection.request("POST", "/umbra.v1.ClusterService/ListRevokedServers", b"{}", headers)
                 reporter = read_server_identity(connection)
-                listed = json.loads(connection.getresponse().read(MAX_LIST_BYTES)).get("minGenerations")
-            if listed:
+                response = json.loads(connection.getresponse().read(MAX_LIST_BYTES))
+            self._directory_revisions[address] = reporter, int(response.get("directoryRevision", 0))
+            if listed := response.get("minGenerations"):
                 self._lists[reporter] = {name: int(generation) for name, generation in listed.items()}
         except (OSError, HTTPException, ValueError):
+            self._directory_revisions.pop(address, None)
             return False
         return True

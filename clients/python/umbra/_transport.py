@@ -86,6 +86,8 @@ class Server:
             connection.sock.settimeout(timeout)
             if self._revocations.is_revoked(read_server_identity(connection)):
                 raise CertificateError("unauthenticated", f"the certificate of {self._address} is revoked")
+            # A server that was rolled back to when it was a shard's only replica then refuses the call.
+            headers = {**headers, "Umbra-Directory-Revision": str(self._revocations.get_directory_revision())}
             with self._monitor_liveness(connection.sock) if timeout > PROBE_TIMEOUT_SECONDS else nullcontext():
                 connection.request("POST", f"/umbra.v1.{method}", body, headers)
                 response = connection.getresponse()

@@ -80,7 +80,10 @@ func newCallContext(ctx context.Context) context.Context {
 		ctx = peer.NewContext(ctx, &peer.Peer{AuthInfo: newTLSInfo(*transport.TLS())})
 	}
 	header := call.RequestHeader()
-	return metadata.NewIncomingContext(ctx, metadata.MD{"authorization": header.Values("Authorization"), "idempotency-key": header.Values("Idempotency-Key")})
+	return metadata.NewIncomingContext(ctx, metadata.MD{
+		"authorization": header.Values("Authorization"), "idempotency-key": header.Values("Idempotency-Key"),
+		"umbra-directory-revision": header.Values("Umbra-Directory-Revision"),
+	})
 }
 
 // convertError turns a gRPC status into the Connect error with the same code.
