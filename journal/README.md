@@ -316,6 +316,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A forecast's fall lifted an observed cut | [bug-forecast-fall-lifts-cut](bug-forecast-fall-lifts-cut.md) |
 | A former publisher took a cell from its successor | [bug-former-publisher-takes-cell](bug-former-publisher-takes-cell.md) |
 | A former sole voter on an old disk started a second history | [bug-former-sole-voter-forks](bug-former-sole-voter-forks.md) |
+| A deletion that outlasted its key removed a later upload | [bug-late-deletion-outlasts-key](bug-late-deletion-outlasts-key.md) |
+| A receipt counted a copy that was damaged beneath the page cache | [bug-copies-verified-in-cache](bug-copies-verified-in-cache.md) |
+| Submissions stayed on a server that was cut off | [bug-batch-stays-on-cut-off-server](bug-batch-stays-on-cut-off-server.md) |
+| One crash after two replacements stranded every node | [bug-replacements-strand-nodes](bug-replacements-strand-nodes.md) |
+| A server that lost its disk in a power loss could not return | [bug-lost-credentials-block-election](bug-lost-credentials-block-election.md) |
 | A handoff started a job on a cell that had left service | [bug-handoff-to-drained-cell](bug-handoff-to-drained-cell.md) |
 | A late measurement of inputs dropped earlier logs | [bug-late-measurement-drops-logs](bug-late-measurement-drops-logs.md) |
 | A task is planned before its unpacked size is known | [bug-late-measurement-of-inputs](bug-late-measurement-of-inputs.md) |

@@ -31,7 +31,15 @@ with joined but unused peers, or the survivor of a lost quorum, would not surviv
 | A client that sends the highest term that it has seen | Not built. Each run of the command line is a new client, and it would acknowledge the first lost task. |
 | Pings to removed servers | Not built. Their certificates are revoked and their addresses may be reused, and a server that is cut off gets none. |
 
-Only storage that a rollback spares, such as a hardware counter, separates the two histories.
+**A third fix** uses the clients, which already ask each of their endpoints for its revocations before their first call. That answer now has the revision of the directory, and calls carry the highest one.
+A server that takes itself for a shard's only replica refuses a call with a later revision than its own. On real processes, with the server rolled back whole and cut off from its peers,
+the command line lost 8 of 24 acknowledged tasks before, and 0 of 24 after. It costs one header a call, and a retry if a sole replica gets a call just ahead of a new directory.
 
-**Tests.** `consensus.TestFormerSoleVoterWaitsForTheAssignedReplicas`, the tests in `sole_voter_test.go` of `consensus` and `server`, and
+Keeping the revision in the client's configuration, or after its reporter has gone, was not built. A forced recovery may discard a later directory, and a second restore of one backup repeats the first one's
+revisions. Every such client would then refuse the only server until someone edited it, and configurations are often read-only.
+
+A client that reaches only the former sole voter within its first second stays exposed, as does one that sends no revision, or any client once that server has itself made as many changes to its directory as it has lost.
+For those, only storage that a rollback spares, such as a hardware counter, separates the two histories.
+
+**Tests.** `server.TestFormerSingleServerThatIsCutOffRefusesClientsOfItsPeers`, `client.TestCallHasTheHighestDirectoryRevisionOfTheServers`, `consensus.TestFormerSoleVoterWaitsForTheAssignedReplicas`, the tests in `sole_voter_test.go` of `consensus` and `server`, and
 `consensus.TestFormerSoleVoterWithAnOldAssignmentDiscardsItsHistory`, which has the expected failure.
