@@ -6,17 +6,19 @@
  * after a reset, and HANDOFF for the partner. A fence issues FENCED, which exceeds them all.
  * Nothing commits on board. Every exchange with the ledger is one atomic step that may
  * never happen, so contact can be lost between any two steps. The ledger may fence or
- * cancel the task at any time. The source may be reset, also onto an earlier image of its disk.
+ * cancel the task at any time. The source may be reset, also onto an empty disk or an earlier image.
+ * After a fence, the ledger may collect the state of either cell as the result, until the task restarts.
  *
  * A lineage is the set of saves whose outputs a state contains.
  *
  * Checked:
  *   - Each commit extends the one before it, so no output is repeated or contradicted.
  *   - At most one execution commits under each epoch.
- *   - Nothing commits after a fence or a cancellation.
+ *   - No fenced epoch commits, and nothing is collected after a cancellation or a restart.
  *   - The partner starts from a verified copy of the source's last state.
  *   - Unless a disk was rolled back, the source and the partner never run together.
- *   - The ledger adopts no resumption that discards a handoff.
+ *   - Neither a resumption, a registration nor the replacement of the partner discards a handoff.
+ *   - A fenced task is not rejected while a cell has a state that it could collect.
  *
  * Each WITHOUT_ macro removes one mechanism, and must lead to a violation.
  */
@@ -48,6 +50,9 @@ typedef Disk {
 byte ledger_epoch = DISPATCHED;
 byte ledger_lineage;
 bool is_partner_settled; /* the partner has reported that it will not use its grant */
+bool is_partner_revoked, is_revocation_known, is_partner_replaced;
+bool may_collect;        /* the record of the fenced instance */
+bool has_source_reported, has_partner_reported; /* since the fence */
 
 Instance source, partner;
 Disk disk, image;
@@ -57,7 +62,7 @@ bool has_copy, is_copy_damaged, has_release;
 
 byte save_count, reset_count, execution_count;
 byte committer[HANDOFF + 1]; /* history: by epoch */
-bool is_revoked, was_rolled_back;
+bool is_revoked, was_rolled_back, is_superseded;
 
 inline start_instance(instance, start_epoch, start_base, start_lineage) {
 	execution_count++;
@@ -119,6 +124,39 @@ inline reset_source() {
 #define IS_VERIFIED (has_copy && !is_copy_damaged)
 #endif
 
+#ifdef WITHOUT_REGISTRATION_WAIT
+#define MAY_FENCE_LOST_INSTANCE true
+#else
+#define MAY_FENCE_LOST_INSTANCE is_partner_settled
+#endif
+
+#ifdef WITHOUT_REVOCATION
+#define MAY_REPLACE_PARTNER is_partner_revoked
+#else
+#define MAY_REPLACE_PARTNER is_revocation_known
+#endif
+
+#ifdef WITHOUT_FENCE_WAIT
+#define MAY_REJECT has_source_reported
+#else
+#define MAY_REJECT (has_source_reported && has_partner_reported)
+#endif
+
+#define IS_COLLECTABLE(instance) (instance.epoch != 0 && (DESCENDS(instance) || committer[instance.epoch] == instance.execution))
+
+/* The report of a cell after the fence. The collecting instance commits under an epoch of its own, and ends the task. */
+inline report_fenced_instance(instance) {
+	if
+	:: IS_COLLECTABLE(instance) ->
+		assert(!is_superseded);
+		assert((instance.lineage & ledger_lineage) == ledger_lineage);
+		ledger_lineage = instance.lineage;
+		may_collect = false
+	:: else
+	fi;
+	instance.epoch = 0
+}
+
 inline decide_claim(instance) {
 	if
 	:: IS_ADOPTABLE(instance) -> ledger_epoch = instance.epoch
@@ -136,7 +174,7 @@ inline decide_claim(instance) {
 active proctype platform() {
 end:	do
 	/* The source, on board. */
-	:: d_step { has_schedule && execution_count == 0 -> start_instance(source, DISPATCHED, 0, 0) }
+	:: d_step { has_schedule && execution_count == 0 && !has_source_reported -> start_instance(source, DISPATCHED, 0, 0) }
 	:: d_step { source.epoch != 0 && !is_paused && save_count < MAX_SAVES ->
 		assert(partner.epoch == 0 || was_rolled_back);
 		save_state(source);
@@ -144,14 +182,17 @@ end:	do
 	:: d_step { !has_image -> has_image = true; copy_disk(image, disk) }
 	:: d_step { reset_count < MAX_RESETS -> reset_source() }
 	:: d_step { reset_count < MAX_RESETS && has_image -> reset_source(); copy_disk(disk, image); was_rolled_back = true }
-	:: d_step { !has_schedule && disk.has_schedule && !disk.is_released ->
+	:: d_step { reset_count < MAX_RESETS ->
+		reset_source(); was_rolled_back = true;
+		disk.has_schedule = false; disk.is_released = false; disk.base = 0; disk.point = 0 }
+	:: d_step { !has_schedule && disk.has_schedule && !disk.is_released && !has_source_reported ->
 		disk.has_schedule = false;
 		start_instance(source, RESET, disk.base, disk.point) }
 
 	/* The handoff, on board. A pause ends without one until the source has released its epoch. */
-	:: d_step { source.epoch == DISPATCHED && !is_paused ->
+	:: d_step { source.epoch == DISPATCHED && !is_paused && !is_revocation_known ->
 		is_paused = true; has_copy = true; is_copy_damaged = false; copy = source.lineage; copy_base = disk.base }
-	:: d_step { source.epoch == DISPATCHED && !is_paused -> is_paused = true; has_copy = true; is_copy_damaged = true }
+	:: d_step { source.epoch == DISPATCHED && !is_paused && !is_revocation_known -> is_paused = true; has_copy = true; is_copy_damaged = true }
 	:: d_step { is_paused && !has_release -> is_paused = false; has_copy = false }
 	:: d_step { is_paused && !has_release && IS_VERIFIED ->
 		assert(copy == source.lineage || is_copy_damaged);
@@ -159,8 +200,8 @@ end:	do
 		disk.is_released = true;
 #endif
 		has_release = true }
-	:: d_step { has_release && partner.execution == 0 && !is_partner_settled ->
-		assert(!is_copy_damaged);
+	:: d_step { has_release && partner.execution == 0 && !is_partner_settled && !has_partner_reported ->
+		assert(!is_copy_damaged && !is_partner_replaced);
 		start_instance(partner, HANDOFF, copy_base, copy) }
 	:: d_step { partner.epoch != 0 && save_count < MAX_SAVES -> save_state(partner) }
 
@@ -170,12 +211,33 @@ end:	do
 	:: d_step { source.epoch == ledger_epoch && !source.is_claim -> commit_state(source) }
 	:: d_step { partner.epoch == ledger_epoch && !partner.is_claim -> commit_state(partner) }
 	:: d_step { partner.epoch == 0 && !is_partner_settled -> is_partner_settled = true }
-	:: d_step { partner.epoch != 0 && partner.is_claim -> decide_claim(partner) }
-	:: d_step { source.epoch != 0 && source.is_claim && MAY_DECIDE_RESUMPTION ->
+	:: d_step { partner.epoch != 0 && partner.is_claim && !may_collect -> decide_claim(partner) }
+	:: d_step { source.epoch != 0 && source.is_claim && !may_collect && MAY_DECIDE_RESUMPTION ->
 		decide_claim(source);
 		assert(source.epoch == 0 || partner.epoch == 0) }
 
-	/* A fence or a cancellation on the ground. */
-	:: d_step { !is_revoked -> ledger_epoch = FENCED; is_revoked = true }
+	:: d_step { reset_count > 0 && source.epoch == 0 && ledger_epoch == DISPATCHED && !is_revoked && MAY_FENCE_LOST_INSTANCE ->
+		assert(partner.epoch == 0);
+		ledger_epoch = FENCED; is_revoked = true; is_superseded = true }
+
+	/* The replacement of a partner that is drained. A schedule ends a handoff that has not been released. */
+	:: d_step { !is_partner_revoked && ledger_epoch == DISPATCHED -> is_partner_revoked = true }
+	:: d_step { is_partner_revoked && source.epoch == DISPATCHED && !has_release -> is_revocation_known = true; is_paused = false; has_copy = false }
+	:: d_step { MAY_REPLACE_PARTNER -> is_partner_replaced = true }
+
+	/* A fence or a cancellation on the ground, and what follows a fence. */
+	:: d_step { !is_revoked -> ledger_epoch = FENCED; is_revoked = true; is_superseded = true }
+	:: d_step { !is_revoked && ledger_epoch == DISPATCHED -> ledger_epoch = FENCED; is_revoked = true; may_collect = true }
+	:: d_step { may_collect && !has_source_reported -> has_source_reported = true; is_paused = false; report_fenced_instance(source) }
+	:: d_step { may_collect && !has_partner_reported -> has_partner_reported = true; report_fenced_instance(partner) }
+	:: d_step { may_collect && MAY_REJECT ->
+		assert(!IS_COLLECTABLE(source) && !IS_COLLECTABLE(partner));
+		may_collect = false }
+	/* A restart, once the wait has timed out, or a cancellation. */
+	:: d_step { may_collect && !is_superseded ->
+#ifndef WITHOUT_COLLECTION_END
+		may_collect = false;
+#endif
+		is_superseded = true }
 	od
 }
