@@ -23,7 +23,7 @@ func AwaitsProducer(task *ledgerpb.Task, id uint64) bool {
 func (s *State) checkStage(transaction *ledgerpb.Transaction, old, task *ledgerpb.Task) error {
 	isSameInstance := IsStarted(old) && task.Epoch == old.Epoch
 	if IsBlocked(old) && IsStarted(old) && (IsNewCheckpoint(old, task) || isNewPoint(old, task) || task.Status == ledgerpb.Status_STATUS_SUCCEEDED ||
-		GetFencedInstance(task) != nil || IsStarted(task) && (!isSameInstance || !IsBlocked(task) && len(GetProducers(old)) > 0)) {
+		GetFencedInstance(task) != nil && (!IsStarted(task) || task.Cell != old.Cell) || IsStarted(task) && (!isSameInstance && !IsCollecting(task) || !IsBlocked(task) && len(GetProducers(old)) > 0)) {
 		return fmt.Errorf("the instance of epoch=%d has effects before its dependencies have succeeded: %w", old.Epoch, ErrMalformed)
 	}
 	if !IsBlocked(task) || IsFinished(task) || task.Cell == "" {

@@ -41,6 +41,9 @@ func (p *Planner) resolveDispatch(now int64, cellName string, report *ledgerpb.C
 	}
 	if isRelease && claim.ResumePoint == nil {
 		task := p.liveness.RestartLostInstance(now, old, p.state.Cell(cellName).Record.Agent)
+		if ledger.HasJobExited(old) {
+			task.FencedInstance = nil // The result was lost with the process that had reported its end.
+		}
 		return p.committer.CommitResult(p.committer.NewTransaction(now, task), commit.EmptyResult)
 	}
 	task := lifecycle.CopyTask(old)
@@ -52,6 +55,10 @@ func (p *Planner) resolveDispatch(now int64, cellName string, report *ledgerpb.C
 		return p.restartTask(transaction, task, cellName)
 	}
 	if hasResult := claim.HasResult && report.HasJobEnded; !hasResult && !p.replicas.AddClaimedPoint(transaction, task, claim.ResumePoint, cellName) {
+		// A result names its ancestors, so it needs no record of the point from which its job resumed.
+		if report.HasJobEnded && !report.IsLost && p.liveness.CollectClaimedResult(now, task, cellName) {
+			return p.committer.CommitResult(transaction, commit.EmptyResult)
+		}
 		return p.restartTask(transaction, task, cellName)
 	}
 	p.adoptInstance(now, task, cellName, report)

@@ -200,3 +200,15 @@ func TestPointIsKeptWhileNoCellCouldResumeWithoutIt(t *testing.T) {
 		t.Errorf("task = %v, expected it to keep its point", g.getTask())
 	}
 }
+
+func TestResultOfAClaimIsCollectedAlthoughItsResumePointCannotBeRecorded(t *testing.T) {
+	g := newGapTest(t, 2, expiresInGap)
+	g.enterGap()
+	g.endGap()
+	claim := g.newClaim(3)
+	claim.HasJobEnded, claim.Claim.ResumePoint.Receipts = true, nil
+
+	g.returnCell(g.getPartner(), &pb.ContactReport{Claims: []*pb.ClaimReport{claim}})
+
+	g.expectCollectingFrom(g.getPartner())
+}

@@ -101,7 +101,8 @@ func (p *Planner) findProducersEnd(task *ledgerpb.Task) (end int64) {
 }
 
 // followProducers adds what the transaction's tasks imply for the dispatched stages. A stage stops waiting for
-// an instance that has succeeded, and follows one that only delivers a result. It is recalled with any other end of that instance, and with its own.
+// an instance that has succeeded, and follows one that only delivers a result. It is recalled with any other end of that instance, and with its own,
+// unless it collects its result too.
 func (p *Planner) followProducers(transaction *ledgerpb.Transaction) {
 	if len(p.stages) == 0 && !slices.ContainsFunc(transaction.Tasks, ledger.IsBlocked) {
 		return
@@ -118,7 +119,7 @@ func (p *Planner) followProducers(transaction *ledgerpb.Transaction) {
 			continue
 		}
 		isLate := ledger.IsStarted(task) && !ledger.HasJobExited(task) && lifecycle.ComputeUncoveredWork(task) > 0
-		if ledger.IsBlocked(task) && !ledger.IsFinished(task) && (task.Epoch != old.Epoch || isLate && p.HasNotBegun(now, old)) {
+		if ledger.IsBlocked(task) && !ledger.IsFinished(task) && (task.Epoch != old.Epoch && !ledger.IsCollecting(task) || isLate && p.HasNotBegun(now, old)) {
 			recallStage(now, old, task)
 		}
 		for _, id := range p.stages[task.Id] {

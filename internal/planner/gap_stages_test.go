@@ -78,3 +78,24 @@ func TestStageIsNotDispatchedByATransactionThatEndsItsProducer(t *testing.T) {
 	s.expectStatus("stage1", pb.Status_STATUS_PENDING)
 	s.expectStatus("stage2", pb.Status_STATUS_PENDING)
 }
+
+func TestStagesOfACellThatIsLostAtContactCollectTheirResultsInOrder(t *testing.T) {
+	s := newShardBeforeGap(t)
+	s.hasManualExits = true
+	s.submitChain("stage", 3, 100, 30*second, 115*second)
+	s.advance(20 * second)
+	s.silentCells = map[string]bool{"p0-c0": true}
+	s.advance(100 * second)
+
+	s.execute(&pb.Command{Kind: &pb.Command_FenceCell{FenceCell: "p0-c0"}})
+	s.advance(10 * second)
+
+	s.silentCells = nil
+	expectEqual(t, "refusal before the producer's success", s.tryCommand(newExitCommand(s.tasks["stage1"], &pb.ExitReport{})).Refusal, pb.Refusal_REFUSAL_CONFLICT)
+	for _, requestID := range []string{"stage0", "stage1", "stage2"} {
+		s.advance(second)
+		expectEqual(t, requestID+" is collecting", ledger.IsCollecting(s.tasks[requestID]), true)
+		s.execute(newExitCommand(s.tasks[requestID], &pb.ExitReport{}))
+		s.expectStatus(requestID, pb.Status_STATUS_SUCCEEDED)
+	}
+}

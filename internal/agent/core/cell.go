@@ -219,7 +219,11 @@ func (c *Cell) Relinquish() {
 	c.stored.isRestored, c.stored.isCurrent = false, false
 	for _, j := range c.jobs.all {
 		j.handoff = nil
-		c.discardClaim(j)
+		if j.claim != nil && j.phase == phaseExited && j.holdsSuccess() && j.commit.isCaptured {
+			j.claim.mayRun, j.claim.offered = false, nil // Like the claim of an earlier process, it only keeps its result.
+		} else {
+			c.discardClaim(j)
+		}
 		c.setRecord(j, nil)
 	}
 	c.wakeJobs()

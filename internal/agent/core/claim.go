@@ -43,7 +43,7 @@ func (c *Cell) HasClaim(taskID uint64) bool {
 
 func (c *Cell) setRecord(j *job, record *ledgerpb.Task) {
 	j.record = record
-	if j.claim == nil && ledger.GetDispatch(record).GetAwaitsPartner() && record.Cell == c.config.Name {
+	if j.claim == nil && ledger.GetDispatch(record).GetAwaitsPartner() && record.Cell == c.config.Name && (j.phase != phaseExited || j.epoch != record.Epoch) {
 		// An earlier process has lost the instance. The release needs no record, since the ledger has one.
 		j.claim = &claim{Claim: &ledgerpb.Claim{Dispatched: &ledgerpb.Instance{TaskId: j.id, Epoch: record.Epoch}}, isSaved: true}
 	}

@@ -113,3 +113,17 @@ func TestJobIsNotHandedOffToARevokedPartner(t *testing.T) {
 	h.expectNoOperation(core.OperationOffer)
 	h.expectPower(100 * watt)
 }
+
+func TestResultOfAClaimOutlastsADuplicateAgent(t *testing.T) {
+	h, task, object := resumeAfterReset(t)
+	h.cell.NotifyExit(h.now, 1, 2, driver.Exit{})
+	h.cell.Advance(h.now)
+	h.capture(core.PurposeResult)
+
+	h.cell.Relinquish()
+	h.elapse(second)
+
+	if report := h.register(task, object); len(report.Claims) != 1 || !report.Claims[0].HasJobEnded {
+		t.Errorf("report = %v, expected the claim of a job that has ended", report)
+	}
+}

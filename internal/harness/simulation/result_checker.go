@@ -42,7 +42,9 @@ func (l *ledgerChecker) hasSavedSuccess(task *ledgerpb.Task) bool {
 	isSuccess := exit.GetInstance().GetEpoch() == task.Epoch && exit.Point == nil && exit.ExitCode == 0 && exit.Failure == "" && !exit.Interrupted
 	// Of two overlapping rollbacks, the second can return an exit that the registered process never saw.
 	isSameContent := uint64(disk.rolledBackAt) <= agent.GetBootId()>>bootIDRandomBitCount
-	return isSuccess && isSameContent && agent.GetDiskId() == disk.id && agent.GetAddress() == task.Cell
+	version := disk.findVersion(task.Id, exit.GetResult().GetContent())
+	isIntact := version == nil || !version.isCorrupt
+	return isSuccess && isSameContent && isIntact && agent.GetDiskId() == disk.id && agent.GetAddress() == task.Cell
 }
 
 // hasLostProducer reports whether stage was dispatched behind an instance that is fenced, or has ended without success, by the end of the last transaction.

@@ -56,6 +56,17 @@ func (m *Monitor) CollectResult(now int64, cellName string, instance *ledgerpb.I
 	_ = m.committer.CommitTasks(now, task)
 }
 
+// CollectClaimedResult fences the dispatch of task, a new record, and has it collect the result of the named cell's claim. It reports whether it can.
+func (m *Monitor) CollectClaimedResult(now int64, task *ledgerpb.Task, cellName string) bool {
+	fenced := ledger.ViewFenceFrom(lifecycle.DescribeFence(now, task), cellName)
+	if !m.canCollect(task, fenced) {
+		return false
+	}
+	fenced.HasExited = true
+	startCollection(now, task, fenced, umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET)
+	return true
+}
+
 // CollectRestoredResults follows the end of a reconciliation. It collects the reported results that the restore has not adopted.
 func (m *Monitor) CollectRestoredResults(now int64) {
 	for _, task := range m.state.Tasks() {
@@ -95,6 +106,9 @@ func (m *Monitor) awaitResult(now int64, old, task *ledgerpb.Task) {
 		lifecycle.RewindProgress(now, task)
 		startCollection(now, task, fenced, umbrav1.ReasonCode_REASON_CODE_CELL_UNREACHABLE)
 		m.nameSilentPlatform(task.Decision)
+		if ledger.IsBlocked(task) { // The stage is recalled unless its producers collect their results too.
+			task.Dispatch = &ledgerpb.Dispatch{Epoch: task.Epoch, Start: old.Dispatch.Start, Producers: old.Dispatch.Producers}
+		}
 		return
 	}
 }
@@ -116,7 +130,7 @@ func startCollection(now int64, task *ledgerpb.Task, fenced *ledgerpb.FencedInst
 // canCollect reports whether the ledger admits a collecting instance of the task on the cell of fenced, which may be nil.
 func (m *Monitor) canCollect(task *ledgerpb.Task, fenced *ledgerpb.FencedInstance) bool {
 	cell, object := m.state.Cell(fenced.GetCell()), m.state.Object(task.Id)
-	return cell != nil && !m.state.IsReconciling() && !ledger.IsBlocked(task) &&
+	return cell != nil && !m.state.IsReconciling() && (!ledger.IsBlocked(task) || ledger.IsStarted(m.state.Task(task.Id))) &&
 		(object == nil || ledger.FindReplica(object, cell.Name) != nil || cell.GetVacancy().Get(timeline.Storage) >= object.ReservedBytes+task.Spec.UnpackedBytes)
 }
 

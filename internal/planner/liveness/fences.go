@@ -29,7 +29,7 @@ func (m *Monitor) CompleteTransaction(transaction *ledgerpb.Transaction) {
 		old := m.state.Task(task.Id)
 		// A transaction that leaves a fenced instance without a record knows that its result is not to be collected.
 		isFenced := task.Epoch != old.GetEpoch()
-		if old == nil || task.FencedInstance == nil && (isFenced || !ledger.IsStarted(old)) || ledger.IsBlocked(old) {
+		if old == nil || task.FencedInstance == nil && (isFenced || !ledger.IsStarted(old)) || ledger.IsBlocked(old) && !ledger.IsStarted(old) {
 			continue
 		}
 		if isFenced && ledger.GetDispatch(old) != nil && !ledger.IsCollecting(old) {
