@@ -132,6 +132,7 @@ that the code had when they were written. Packages are below `internal/`, except
 | Caching inputs on cells | [input-cache](input-cache.md) | `agent/inputs` | Current |
 | Odd trees, read errors and power loss | [checkpoint-trees](checkpoint-trees.md) | `checkpoint` | Current |
 | The receiver asks for chunks | [transfer-protocol](transfer-protocol.md) | `checkpoint` | Current |
+| Congestion costs time: one queue of transfers | [transfer-queue](transfer-queue.md) | `checkpoint`, `planner/liveness` | Current |
 | Bounding the heat of transfers | [transfer-heat](transfer-heat.md) | `agent` | Current |
 | A restored task waits for the cells' inventories | [restored-outputs](restored-outputs.md) | `planner/replication` | Current |
 | Replicas and fencing | [replicas-and-fencing](replicas-and-fencing.md) | `ledger`, `planner/replication` | Current |

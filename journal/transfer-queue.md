@@ -1,6 +1,43 @@
 # Congestion costs time: one queue of transfers for each cell
 
+## Problem
+
+The limiters paced chunks, but not handshakes, offers or heartbeats, and every waiting copy had a connection of its own. A handshake is about 5 kB, so 960 results
+of 256 bytes put 40 s of handshakes on a backplane of 1 Mb/s, under a timeout of 10 s. [All failed](bug-congestion-discards-results.md), and the planner blamed the cells.
+
+## Options
+
+Only the chosen design was built. The others were judged by argument.
+
+| Option | Verdict |
+| --- | --- |
+| Longer timeouts, or a backoff for each job | It moves the backlog at which the link collapses, and finds dead peers later. |
+| Charge handshakes to the limiter | A cell knows neither the crosslink's rate nor its share of the backplane. |
+| Multiplex on HTTP/2, yamux or QUIC | One handshake a peer, but a second window under the requests, no strict priority, and one core for a transfer of 10 Gb/s. It would bound neither the streams nor the handshakes to 60 peers. |
+| A semaphore, or a library's pool | None has an order of urgency, a share for each peer, or slots that a silent peer gives up. |
+| A fixed window | Too large for 750 kb/s among 16 cells, or too small for a round trip of 1.5 s. |
+| Shrink the window on timeouts, as TCP does on loss | A crosslink that is down would shrink it to its minimum, and dials of 10 s would then block the copies to neighbors. |
+| Shrink it on late bytes (chosen) | Heartbeats promise a byte each second, so every stream measures the delay at no cost. A dead peer gives no sample, which is also what tells a fault from congestion. |
+
+[The manual](../docs/checkpoint-store.md#congestion) has the rules. A later hop is outside the window, or two chains could each hold the slot that the other needs.
+
+**Wrong guesses.** The first version excused a failure only if the delay was still known when it came, but a lengthened timeout outlasts that memory. It also kept
+each waiting version open: in the mission, exited jobs free their power, so about 300 results waited on a cell, and 128 cells had 27,000 descriptors. A waiting push now closes its object.
+
+## Measurements
+
+An evacuation of 60 jobs of 20 MB, with a wire time of 24 s, took 29.34, 29.41 and 29.45 s before, and 29.51, 29.45 and 29.49 s after, in alternating runs on six cores of a busy host.
+That is 1.23 times the wire time. The longest pause was 1.3 to 1.5 s in both.
+
+## What it costs
+
+- A small result waits for a slot if 16 more urgent transfers are active, or 8 to its peer. It used to pass them in its offer.
+- With slow disks or a long round trip, a cell commits at most 8 small results in the time of one.
+- While a link is congested, a dead peer is noticed after up to 100 s, and a cell with a dead port is replaced as a holder but not quarantined. A frozen agent is fenced later by twice its neighbors' delay.
+- A platform whose whole backplane fails has no cell quarantined, so its results wait for the repair.
+- An agent gives an accepted connection 60 s for its handshake, instead of 10 s.
+
 ## Question for a machine of 32 cores
 
 Does the unchanged build play runs C and A on 640 cells with every promise held and no healthy cell fenced? C is four hours of the mission at 15 times
-its speed, with links 100 times as fast as scaled. A has the links as scaled, with backplanes of 750 kb/s. Six shared cores could not answer that: with 128 cells, the agents spent 20 to 98 s a second waiting for a core.
+its speed, with links 100 times as fast as scaled. A has the links as scaled, with backplanes of 750 kb/s. Six shared cores could not answer that: with 128 cells, the agents spent up to 98 s a second waiting for a core, and that run was stopped.
