@@ -113,21 +113,40 @@ func TestRestoreKeepsAnAncestorWithMoreCopiesAsTheCheckpoint(t *testing.T) {
 }
 
 func TestRestoreIgnoresAClaimThatDoesNotContinueACopiedVersion(t *testing.T) {
-	for _, isClaimCopied := range []bool{false, true} {
-		s, task := newRestoredShard(t, 1)
-		acknowledged, claimed := withAncestry(newStoredCheckpoint(task, 2, 10, 1), 1, nil), withAncestry(newStoredResult(task, 2, 90, 1, &pb.StoredExit{}), 2, nil)
-		claimed.Checkpoint.Ancestry.IsClaimed = true
+	for name, exit := range map[string]*pb.StoredExit{"checkpoint": nil, "success": {}, "failure": {ExitCode: 1}} {
+		for _, isClaimCopied := range []bool{false, true} {
+			t.Run(name, func(t *testing.T) {
+				s, task := newRestoredShard(t, 1)
+				acknowledged, claimed := withAncestry(newStoredCheckpoint(task, 2, 10, 1), 1, nil), withAncestry(newStoredResult(task, 2, 90, 1, &pb.StoredExit{}), 2, nil)
+				acknowledged.Exit, claimed.Checkpoint.Ancestry.IsClaimed = exit, true
 
-		for index, cell := range restoredCells {
-			inventory := &pb.InventoryReport{Versions: []*pb.StoredVersion{acknowledged}}
-			if index == 0 || isClaimCopied {
-				inventory.Versions = append(inventory.Versions, claimed)
-			}
-			s.sendInventory(cell, inventory)
+				// The disk of the first cell is from before that acknowledgement.
+				s.sendInventory(restoredCells[0], &pb.InventoryReport{Versions: []*pb.StoredVersion{claimed}})
+				for _, cell := range restoredCells[1:] {
+					inventory := &pb.InventoryReport{Versions: []*pb.StoredVersion{acknowledged}}
+					if isClaimCopied {
+						inventory.Versions = append(inventory.Versions, claimed)
+					}
+					s.sendInventory(cell, inventory)
+				}
+
+				s.expectVersion("resume point", ledger.GetResumePoint(s.tasks["job"]), 2, 10)
+			})
 		}
-
-		s.expectVersion("resume point", ledger.GetResumePoint(s.tasks["job"]), 2, 10)
 	}
+}
+
+func TestRestoreTakesNoVersionOfAGrantedEpochForARequeue(t *testing.T) {
+	s := newShardBeforeGap(t)
+	s.submit("job", 100, minute, 10*hour, asProgram)
+	s.advance(19 * second)
+	s.failTask("job")
+	s.restore(minute)
+	version := newStoredCheckpoint(s.tasks["job"], s.tasks["job"].GrantedEpoch, 90, 1)
+
+	s.planner.RepeatLostRequeue(s.now, s.tasks["job"], version, func(string) *pb.Task { return nil })
+
+	expectEqual(t, "whether the task is live", s.state.HasTask(version.ObjectId), false)
 }
 
 func TestRestoreDropsAPointOfTheBackupThatTheNewestVersionDoesNotContinue(t *testing.T) {

@@ -82,12 +82,12 @@ func (p *Planner) ListPossibleRequeues(inventory *ledgerpb.InventoryReport) []*l
 }
 
 // RepeatLostRequeue returns finished, a final record or nil, to the live state if a later instance
-// of it has stored version. The task was then requeued after the backup, and must be live to adopt its data.
+// of it, other than one under a grant, has stored version. The task was then requeued after the backup, and must be live to adopt its data.
 // version may also be the TaskNotice.Requeue of a lost transaction.
 // findFinished returns the final record of another task of its tenant, or nil.
 func (p *Planner) RepeatLostRequeue(now int64, finished *ledgerpb.Task, version *ledgerpb.StoredVersion, findFinished func(requestID string) *ledgerpb.Task) {
 	if replication.IsVersionOf(version, finished) && ledger.IsRequeueable(finished) &&
-		(version.Checkpoint.GetContent().GetEpoch() > finished.Epoch || version.Checkpoint == nil && p.replicas.HasCountersOfBackup(finished)) &&
+		(version.Checkpoint.GetContent().GetEpoch() > max(finished.Epoch, finished.GrantedEpoch) || version.Checkpoint == nil && p.replicas.HasCountersOfBackup(finished)) &&
 		p.state.FindTask(finished.Tenant, finished.RequestId) == nil {
 		if p.replicas.IsLostSequence(version.LastBlockerId) && !p.state.HasTask(version.LastBlockerId) {
 			return // The task was waiting for one that the ledger lacks.

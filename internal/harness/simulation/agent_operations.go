@@ -233,7 +233,7 @@ func (a *agent) captureJob(operation *core.Operation) (result core.Result) {
 	state, hasFailed := job.jobState, operation.HasFailed || lacksOutput
 	switch {
 	case hasFailed:
-		state = job.resumePoint
+		state, result.UnsavedWork = job.resumePoint, operation.WorkDone-job.resumeWork
 	case !isResult && !job.isStateConsistent():
 		state = job.resumePoint
 		if operation.Purpose != core.PurposePrecopy {

@@ -77,6 +77,46 @@ func TestCheckerFindsAStageThatHasReadAnUncommittedResult(t *testing.T) {
 	}
 }
 
+func TestCheckerFindsARestoreThatChangesAnOutcome(t *testing.T) {
+	for name, test := range map[string]struct {
+		edit        func(task *ledgerpb.Task)
+		isViolation bool
+	}{
+		"same outcome":    {func(*ledgerpb.Task) {}, false},
+		"task runs again": {func(task *ledgerpb.Task) { task.Status = ledgerpb.Status_STATUS_PENDING }, true},
+		"further output":  {func(task *ledgerpb.Task) { task.Checkpoint = newVersion(3, "further") }, true},
+		"fewer attempts":  {func(task *ledgerpb.Task) { task.FailedAttempts = 1 }, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			running, lost := newRunningTask(1, "job"), newRunningTask(1, "job")
+			lost.Status, lost.ExitCode, lost.FailedAttempts, lost.Checkpoint = ledgerpb.Status_STATUS_FAILED, new(int32(1)), 2, newVersion(3, "last")
+			lost.Spec.StateBytes = 1
+			checker, tasks := newCheckerWithTasks(lost)
+			checker.lostRevisions = map[uint64][]*ledgerpb.Task{1: {running, lost}}
+			test.edit(tasks[0])
+
+			checker.checkRestoredOutcome(lost, tasks[0])
+
+			expectViolation(t, checker, test.isViolation)
+		})
+	}
+}
+
+func TestCheckerFindsARestoreThatMiscountsAttempts(t *testing.T) {
+	for failedAttempts, isViolation := range map[uint32]bool{0: true, 1: false, 2: false, 3: true} {
+		failed, lost := newRunningTask(1, "job"), newRunningTask(1, "job")
+		lost.Epoch, lost.FailedAttempts = 2, 1
+		checker, tasks := newCheckerWithTasks(lost)
+		checker.lostRevisions = map[uint64][]*ledgerpb.Task{1: {failed, lost}}
+		checker.returnedHistory = &ledgerpb.InventoryReport{DiscardedInstances: []*ledgerpb.DiscardedInstance{{TaskId: 1, Logs: &ledgerpb.UnsavedLogs{Epoch: 1}}}}
+		tasks[0].FailedAttempts = failedAttempts
+
+		checker.checkRestoredAttempts(lost, tasks[0])
+
+		expectViolation(t, checker, isViolation)
+	}
+}
+
 func TestCheckerFindsAStageThatOutlivesItsProducersEpoch(t *testing.T) {
 	for producerEpoch, isViolation := range map[uint64]bool{1: false, 3: true} {
 		producer, stage := newRunningTask(1, "producer"), newRunningTask(2, "stage")

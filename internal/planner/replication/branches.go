@@ -13,16 +13,15 @@ import (
 
 // omitForeignVersions removes from versions, which are in order, those that the lost history cannot have accepted for task.
 func (m *Manager) omitForeignVersions(task *ledgerpb.Task, versions []*ledgerpb.ListedVersion) []*ledgerpb.ListedVersion {
-	requiredCopies, _ := m.state.CountRequiredCopies()
 	versions = slices.DeleteFunc(versions, func(version *ledgerpb.ListedVersion) bool {
 		checkpoint := version.Checkpoint
 		// A blocked stage copies nothing. So the producers of a copied version had succeeded, even if the restore has lost their results.
-		if checkpoint.Ancestry != nil && len(version.Holders) >= min(2, requiredCopies) && !m.state.ContradictsProducers(checkpoint) && !m.hasCancelledProducer(checkpoint) {
+		if checkpoint.Ancestry != nil && len(version.Holders) >= min(2, m.state.CellCount()) && !m.state.ContradictsProducers(checkpoint) && !m.hasCancelledProducer(checkpoint) {
 			checkpoint.Ancestry.ProducerResults = nil
 		}
 		return ledger.CompareVersions(checkpoint.Content, task.Checkpoint.GetContent()) != 0 && !m.state.MayFollow(task, task.Checkpoint, checkpoint)
 	})
-	return slices.DeleteFunc(slices.Clone(versions), func(version *ledgerpb.ListedVersion) bool { return isRefutedClaim(version, versions) })
+	return slices.DeleteFunc(slices.Clone(versions), func(version *ledgerpb.ListedVersion) bool { return m.isRefutedClaim(task, version, versions) })
 }
 
 // hasCancelledProducer reports whether the restore has yet to cancel a producer from whose result version descends.
@@ -34,8 +33,9 @@ func (m *Manager) hasCancelledProducer(version *ledgerpb.Checkpoint) bool {
 }
 
 // isRefutedClaim reports whether nothing in versions shows the adoption of the claim under which claimed was captured, and an
-// earlier version on another branch may have been acknowledged. A holder of both has not learned of an acknowledgement of claimed.
-func isRefutedClaim(claimed *ledgerpb.ListedVersion, versions []*ledgerpb.ListedVersion) bool {
+// earlier version on another branch may have been acknowledged. A rollback has cost that version one copy.
+// A holder of both has not learned of an acknowledgement of claimed.
+func (m *Manager) isRefutedClaim(task *ledgerpb.Task, claimed *ledgerpb.ListedVersion, versions []*ledgerpb.ListedVersion) bool {
 	ancestry := claimed.Checkpoint.Ancestry
 	if !ancestry.GetIsClaimed() || slices.ContainsFunc(versions, func(other *ledgerpb.ListedVersion) bool {
 		return other.Checkpoint.Ancestry != nil && !other.Checkpoint.Ancestry.IsClaimed && ledger.ContinuesVersion(other.Checkpoint, claimed.Checkpoint)
@@ -43,8 +43,9 @@ func isRefutedClaim(claimed *ledgerpb.ListedVersion, versions []*ledgerpb.Listed
 		return false
 	}
 	return slices.ContainsFunc(versions[:slices.Index(versions, claimed)], func(earlier *ledgerpb.ListedVersion) bool {
-		hasMoreCopies := countCopies(earlier) > countCopies(claimed) || countCopies(earlier) == countCopies(claimed) && countCopies(earlier) > 1 && haveCommonHolder(earlier, claimed)
-		return hasMoreCopies && !isFailure(earlier.Exit) && !ledger.ContinuesCheckpoint(claimed.Checkpoint, earlier.Checkpoint)
+		mayBeAcknowledged := countCopies(earlier) > countCopies(claimed) || countCopies(earlier) > 1 && haveCommonHolder(earlier, claimed)
+		isRetried := isFailure(earlier.Exit) && (!isClassifiable(earlier) || !m.classifyResult(task, earlier).IsFinal())
+		return mayBeAcknowledged && !isRetried && !ledger.ContinuesCheckpoint(claimed.Checkpoint, earlier.Checkpoint)
 	})
 }
 

@@ -76,7 +76,8 @@ func (m *Manager) adoptFailedAttempts(now int64, id uint64, discards []*ledgerpb
 	task := lifecycle.CopyTask(old)
 	for _, discard := range discards {
 		if discard.RequeueCount == task.RequeueCount {
-			task.FailedAttempts = max(task.FailedAttempts, discard.FailedAttempts)
+			// A task whose last attempt has failed without a result runs again, like any that has left no data.
+			task.FailedAttempts = max(task.FailedAttempts, min(discard.FailedAttempts, max(1, task.Spec.MaxAttempts)-1))
 		}
 	}
 	requeueEpoch := m.MergeNotices(task).requeue.GetEpoch()
