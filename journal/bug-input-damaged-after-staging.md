@@ -12,10 +12,11 @@ Damage interrupts the instance without an attempt, so the job resumes from a ver
 | Check only before the result | A checkpoint commits outputs for good, and the restart would resume from its state. |
 | Read everything at each capture | A call or an evacuation would wait for a read of all inputs, which may exceed the page cache. |
 | Read again only if the block device has had reads | Exact, but a disk has reads just when the pass is most expensive. |
-| **Chosen:** read inputs of up to 64 MiB each time. For larger ones, compare every inode's number, size and change time, and read the content if one differs, at the exit, and otherwise for a twentieth of the time. | Finds every write through the file system, and all damage that lasts until the exit on that cell. |
+| **Chosen:** read up to 64 MiB of inputs each time. For the others, compare every inode's number, size and change time, and read the content if one differs, at the exit, and otherwise for a twentieth of the time. | Finds every write through the file system, and all damage that lasts until the exit on that cell. |
 
 **Still open:** `large-input-decays-between-checks`, for damage from below the file system. fs-verity would close it at no cost to a checkpoint, but needs a feature of the file system that the agent cannot set.
 
 **Cost.** A start after a move, and every exit, read the inputs and the image once more. The record of an exit waits for that. Each capture walks their inodes while the job is paused.
+From the page cache, on a busy host, one file of 1 GiB took 83 ms to read and 0.1 ms to walk. A tree of 52,000 files and 905 MB took 0.75 to 0.81 s and 0.24 to 0.25 s.
 
 **Tests.** `TestJobCommitsNothingFromADamagedInput`, `TestEveryCheckFindsAWriteToALargeInput` and `TestChecksFindSilentDamage` in `agent/inputs`.

@@ -17,13 +17,13 @@ import (
 var ErrDamaged = errors.New("the cached input has changed on the cell's disk")
 
 const (
-	// maxSmallEntryBytes bounds the entries whose content every check reads.
-	maxSmallEntryBytes = 64 << 20
-	// A larger entry is read for at most one part in contentCheckCostRatio of the time.
+	// maxAlwaysReadBytes bounds the total of a task's entries whose content every check reads.
+	maxAlwaysReadBytes = 64 << 20
+	// Any other entry is read for at most one part in contentCheckCostRatio of the time.
 	contentCheckCostRatio = 20
 )
 
-// CheckDepth says when [Staging.VerifyEntries] reads an entry above maxSmallEntryBytes whose inodes are unchanged.
+// CheckDepth says when [Staging.VerifyEntries] reads an entry beyond maxAlwaysReadBytes whose inodes are unchanged.
 // Only that finds damage from below the file system.
 type CheckDepth int
 
@@ -46,11 +46,16 @@ type verification struct {
 
 // VerifyEntries returns ErrDamaged if an input or the image has changed since it was staged.
 func (s *Staging) VerifyEntries(ctx context.Context, depth CheckDepth) error {
+	startedAt, remainingBytes := time.Now(), int64(maxAlwaysReadBytes)
 	for index, e := range s.entries {
 		if e == nil {
 			continue
 		}
-		if err := e.verifySince(ctx, time.Now(), depth); err != nil {
+		entryDepth := depth
+		if e.byteCount <= remainingBytes { // It is constant in a complete entry.
+			entryDepth, remainingBytes = CheckContent, remainingBytes-e.byteCount
+		}
+		if err := e.verifySince(ctx, startedAt, entryDepth); err != nil {
 			return fmt.Errorf("input %d: %w", index, err)
 		}
 	}
@@ -76,10 +81,10 @@ func (s *Staging) ReleaseDamagedEntries(ctx context.Context) error {
 // verifySince checks an entry that the caller uses. It relies on no pass that began before notBefore, except as depth allows.
 func (e *entry) verifySince(ctx context.Context, notBefore time.Time, depth CheckDepth) error {
 	e.cache.mutex.Lock()
-	last, isLarge := e.lastVerification, e.byteCount > maxSmallEntryBytes
+	last := e.lastVerification
 	e.cache.mutex.Unlock()
 	isDue := depth == CheckContent || depth == CheckContentIfDue && notBefore.Sub(last.startedAt) >= contentCheckCostRatio*last.duration
-	if isLarge && !isDue {
+	if !isDue {
 		if actual, err := computeInodeChecksum(ctx, e.directory); err == nil && actual == last.inodeChecksum {
 			return last.err
 		}

@@ -31,7 +31,7 @@ func damageSilently(t *testing.T, e *entry, file *os.File) {
 }
 
 func TestEveryCheckFindsAWriteToALargeInput(t *testing.T) {
-	s, file := stageFile(t, maxSmallEntryBytes+1)
+	s, file := stageFile(t, maxAlwaysReadBytes+1)
 	require.WaitUntil(t, "a write has changed the inode", func() bool { // Its times have the resolution of a clock tick.
 		require.Value(file.WriteAt([]byte{1}, 0))
 		return require.Value(computeInodeChecksum(t.Context(), s.entries[0].directory)) != s.entries[0].lastVerification.inodeChecksum
@@ -50,9 +50,9 @@ func TestChecksFindSilentDamage(t *testing.T) {
 		sizeBytes int64
 		depth     CheckDepth
 	}{
-		"small input":               {maxSmallEntryBytes / 2, CheckInodes},
-		"large input that is due":   {maxSmallEntryBytes + 1, CheckContentIfDue},
-		"large input at the result": {maxSmallEntryBytes + 1, CheckContent},
+		"small input":               {maxAlwaysReadBytes / 2, CheckInodes},
+		"large input that is due":   {maxAlwaysReadBytes + 1, CheckContentIfDue},
+		"large input at the result": {maxAlwaysReadBytes + 1, CheckContent},
 	} {
 		s, file := stageFile(t, test.sizeBytes)
 		damageSilently(t, s.entries[0], file)
@@ -66,7 +66,7 @@ func TestChecksFindSilentDamage(t *testing.T) {
 }
 
 func TestCheckpointSoonAfterAPassFindsSilentDamageOfALargeInput(t *testing.T) {
-	s, file := stageFile(t, maxSmallEntryBytes+1)
+	s, file := stageFile(t, maxAlwaysReadBytes+1)
 	s.entries[0].lastVerification.duration = time.Minute
 	damageSilently(t, s.entries[0], file)
 	var violation error
@@ -74,4 +74,19 @@ func TestCheckpointSoonAfterAPassFindsSilentDamageOfALargeInput(t *testing.T) {
 		violation = fmt.Errorf("error = %v, expected %v", err, ErrDamaged) //nolint:errorlint // err is nil.
 	}
 	require.ExpectedFailure(t, "large-input-decays-between-checks", violation)
+}
+
+func TestCheckOfInodesReadsABoundedTotal(t *testing.T) {
+	s, _ := stageFile(t, maxAlwaysReadBytes*2/3)
+	other, _ := stageFile(t, maxAlwaysReadBytes*2/3)
+	s.entries = append(s.entries, other.entries...)
+	startedAt := time.Now()
+
+	require.NoError(t, s.VerifyEntries(t.Context(), CheckInodes))
+
+	for index, e := range s.entries {
+		if wasRead := !e.lastVerification.startedAt.Before(startedAt); wasRead != (index == 0) {
+			t.Errorf("entry %d: wasRead = %t, expected a read of the first entry only", index, wasRead)
+		}
+	}
 }
