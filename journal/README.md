@@ -123,6 +123,7 @@ that the code had when they were written. Packages are below `internal/`, except
 | Jobs run on a lease of the sensor's readings | [sensor-lease](sensor-lease.md) | `agent` | Current |
 | Quarantine, restarts, duplicate agents and clock steps | [sick-nodes](sick-nodes.md) | `planner/liveness`, `agent` | Current |
 | One sandbox for root and for an ordinary user | [sandbox](sandbox.md) | `driver/sandbox` | Current, but its polling is now the fallback |
+| A pause still stops every thread | [pause-without-stopping](pause-without-stopping.md) | `driver/sandbox` | Current |
 | Limits by the kernel, and one supervisor for each agent | [kernel-limits](kernel-limits.md) | `driver/sandbox`, `driver/cgroup`, `driver/initprocess` | Current |
 | What a job resumes from | [checkpoint-modes](checkpoint-modes.md) | `driver/exec` | Current |
 | A stopped job's logs stay on its cell | [unsaved-logs](unsaved-logs.md) | `ledger`, `server` | Current |
@@ -255,6 +256,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A cut discarded the result of a job that had just ended | [bug-cut-overtakes-job-end](bug-cut-overtakes-job-end.md) |
 | One bad chunk on each holder destroyed an output | [bug-damaged-holders](bug-damaged-holders.md) |
 | A damaged cache entry or a truncated archive reached jobs | [bug-damaged-input-cache](bug-damaged-input-cache.md) |
+| A job committed truncated output after a memory kill or a full /tmp | [bug-damaged-instance-commits](bug-damaged-instance-commits.md) |
 | A damaged MANIFEST revived a cancelled task | [bug-damaged-manifest-revives-task](bug-damaged-manifest-revives-task.md) |
 | Damage to an incomplete fetch gave jobs a wrong input | [bug-damaged-partial-input-reaches-job](bug-damaged-partial-input-reaches-job.md) |
 | Damage in a workspace replaced intact copies | [bug-damaged-working-copy](bug-damaged-working-copy.md) |
@@ -276,9 +278,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A drain stopped jobs of other platforms in their checkpoint calls | [bug-drain-blocks-checkpoint-call](bug-drain-blocks-checkpoint-call.md) |
 | A drain fenced a job whose target could not unpack its input | [bug-drain-fences-job-without-inputs](bug-drain-fences-job-without-inputs.md) |
 | A drain stopped an overrunning job that had no target | [bug-drain-stops-overrunning-job](bug-drain-stops-overrunning-job.md) |
+| A revoked timeout changed the modes of a running job's files | [bug-failure-files-change-live-job](bug-failure-files-change-live-job.md) |
+| A job that ignored a full disk committed its damaged state | [bug-full-disk-damages-state](bug-full-disk-damages-state.md) |
 | A sensor gap stopped a job with a stop signal for the rest of its move | [bug-hold-outlasts-sensor-gap](bug-hold-outlasts-sensor-gap.md) |
+| A kill for the host's memory used the job's attempt | [bug-host-memory-kill-is-blamed-on-job](bug-host-memory-kill-is-blamed-on-job.md) |
+| A job read an input that was damaged after its staging | [bug-input-damaged-after-staging](bug-input-damaged-after-staging.md) |
 | A drain moved a job without its stop signal, or too late for its deadline | [bug-move-skips-stop-signal](bug-move-skips-stop-signal.md) |
 | A maintenance got a job rejected that would have ended before it | [bug-maintenance-rejects-earlier-job](bug-maintenance-rejects-earlier-job.md) |
+| An image's LD_PRELOAD broke every `umbra job` command | [bug-preload-breaks-job-commands](bug-preload-breaks-job-commands.md) |
 | A short cut suspended a job for the rest of its evacuation | [bug-short-cut-stalls-moving-job](bug-short-cut-stalls-moving-job.md) |
 | A cut that ended during a move cost a job its work or its deadline | [bug-cut-stalls-move](bug-cut-stalls-move.md) |
 | A move kept a task accepted past its deadline | [bug-move-outlasts-deadline](bug-move-outlasts-deadline.md) |
