@@ -77,6 +77,8 @@ that the code had when they were written. Packages are below `internal/`, except
 | Starting and saving jobs out of contact | [dispatch](dispatch.md) | `planner/gaps`, `agent/core` | Current |
 | Pipeline stages out of contact | [stages-on-board](stages-on-board.md) | `ledger`, `planner`, `agent/core` | Current |
 | Resumption and handoff out of contact | [grants-on-board](grants-on-board.md) | `ledger`, `planner`, `agent/core` | Current |
+| What a version continues | [version-ancestry](version-ancestry.md) | `ledger`, `planner`, `agent/core` | Current |
+| Exits in a restore | [restored-exits](restored-exits.md) | `planner/lifecycle`, `planner/replication` | Current |
 | One connection a cell, or one relay a platform | [agent-connections](agent-connections.md) | `shard` | Current |
 | The shard loop and its store | [shard-loop](shard-loop.md) | `shard` | Current |
 | Decisions a second on one shard | [shard-speed](shard-speed.md) | `shard` | Current |
@@ -557,6 +559,18 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A restore gave a new platform to another shard | [bug-restore-reassigns-new-platform](bug-restore-reassigns-new-platform.md) |
 | A restore returned a moved platform to its former shard | [bug-restore-reverts-platform-move](bug-restore-reverts-platform-move.md) |
 | An earlier release finished a restore without the listed versions | [bug-mixed-restore-deletes-outputs](bug-mixed-restore-deletes-outputs.md) |
+| A reused grant replaced committed outputs | [bug-reused-grant-replaces-outputs](bug-reused-grant-replaces-outputs.md) |
+| An adopted claim committed the outputs of a discarded point | [bug-claim-breaks-output-chain](bug-claim-breaks-output-chain.md) |
+| A restore joined two attempts | [bug-restore-joins-two-branches](bug-restore-joins-two-branches.md) |
+| A restore committed a stage without its producer | [bug-restore-commits-stage-early](bug-restore-commits-stage-early.md) |
+| A finished stage was discarded when a partner delivered its producer's result | [bug-offered-result-discards-stage](bug-offered-result-discards-stage.md) |
+| A restore ran a task again whose failure was final | [bug-restore-ignores-retry-on](bug-restore-ignores-retry-on.md) |
+| A restore failed a job at a limit that had been raised | [bug-restore-fails-at-raised-limit](bug-restore-fails-at-raised-limit.md) |
+| A restore gave a task its failed attempts back | [bug-restore-resets-attempts](bug-restore-resets-attempts.md) |
+| A restore let a cancelled job succeed | [bug-restore-undoes-cancellation-in-gap](bug-restore-undoes-cancellation-in-gap.md) |
+| A restore posted a cancellation under a second ID | [bug-restore-changes-webhook-id](bug-restore-changes-webhook-id.md) |
+| A restore took a granted epoch for a requeue | [bug-restore-requeues-granted-epoch](bug-restore-requeues-granted-epoch.md) |
+| The end of a restore deferred a stage after its deadline | [bug-restore-defers-late-stage](bug-restore-defers-late-stage.md) |
 | A restore rejected a cancelled stage | [bug-restore-rejects-cancelled-stage](bug-restore-rejects-cancelled-stage.md) |
 | A restore changed the inputs of a stage that had begun | [bug-restore-adds-input-to-stage](bug-restore-adds-input-to-stage.md) |
 | A restore requeued an expired dependency | [bug-restore-reopens-expired-dependency](bug-restore-reopens-expired-dependency.md) |
