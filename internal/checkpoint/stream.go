@@ -45,7 +45,7 @@ const (
 )
 
 // stream is one framed connection. Both sides send heartbeats, so a peer that
-// waits for a limiter or a disk is distinguishable from one that has stalled.
+// waits for a limiter or a working disk is distinguishable from one that has stalled.
 // One goroutine may read while several write.
 type stream struct {
 	conn     net.Conn
@@ -53,6 +53,8 @@ type stream struct {
 	link     *linkMonitor
 	// capability is Access.Capability.
 	capability []byte
+	// checkDisk is TransportConfig.CheckDisk on the side that stores a push or an upload, and otherwise nil.
+	checkDisk func() error
 	// ctx ends, and conn closes, on close or when the parent context ends.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -101,13 +103,25 @@ func (s *stream) sendHeartbeats() {
 	for {
 		select {
 		case <-ticker.C:
-			if err := s.writeFrame(frameHeartbeat, nil); err != nil {
+			err := s.checkProgress()
+			if err == nil {
+				err = s.writeFrame(frameHeartbeat, nil)
+			}
+			if err != nil {
 				s.cancel(err)
 			}
 		case <-s.ctx.Done():
 			return
 		}
 	}
+}
+
+// checkProgress returns an error if this side cannot complete the transfer. Its heartbeats would keep the peer waiting indefinitely.
+func (s *stream) checkProgress() error {
+	if s.checkDisk == nil {
+		return nil
+	}
+	return s.checkDisk()
 }
 
 // wrapNetworkError returns the reason why the stream ended, if it has, and

@@ -62,6 +62,8 @@ type TransportConfig struct {
 	Dial func(ctx context.Context, peer Peer) (net.Conn, error)
 	// Authorize is called for each accepted transfer, and may block.
 	Authorize func(ctx context.Context, access Access) (Permit, error)
+	// CheckDisk, if set, returns an error while the disk is stalled. The cell then refuses pushes and uploads, and ends those in progress.
+	CheckDisk func() error
 	// GetLogDirectory, if set, returns the log directory of the instance that
 	// writes or wrote an object here, or "".
 	GetLogDirectory func(id ObjectID, epoch uint64) string
@@ -250,6 +252,9 @@ func (t *Transport) Accept(ctx context.Context, peerName string, conn net.Conn) 
 			return err
 		}
 		s.isIdle = false
+		if hello.Operation == pb.Operation_OPERATION_PUSH || hello.Operation == pb.Operation_OPERATION_UPLOAD {
+			s.checkDisk = t.config.CheckDisk
+		}
 		go s.sendHeartbeats()
 		err = t.serveStream(s, hello)
 		if s.permit.OnEnded != nil {
@@ -299,6 +304,9 @@ func (s *stream) refuse(err error) error {
 }
 
 func (t transfer) authorize(s *stream, isWrite bool) (replicaToken uint64, err error) {
+	if err := s.checkProgress(); err != nil {
+		return 0, err
+	}
 	s.permit, err = t.config.Authorize(s.ctx, Access{Peer: s.peerName, Object: t.id, Version: t.version, Write: isWrite, Capability: s.capability})
 	if err != nil && !errors.Is(err, ErrUnauthorized) {
 		return 0, fmt.Errorf("%w: %w", ErrUnauthorized, err)

@@ -16,6 +16,8 @@ const (
 	// A probe that takes probeTimeout shows a fault. One that takes over healthyProbeTime shows no recovery.
 	probeTimeout     = 3_000
 	healthyProbeTime = 1_500
+	// Peers stop waiting for a cell whose probe has taken stallTimeout, as for one that is silent. A disk that is only slow still receives.
+	stallTimeout = 10_000
 	// So many consecutive probes must fail for a fault, and pass for a recovery.
 	faultProbeCount    = 2
 	recoveryProbeCount = 4
@@ -78,6 +80,14 @@ func (c *Cell) SuspectDisk() { c.disk.isSuspect = true }
 
 // ExtendProbe gives the probe in progress more time, because that much earlier data may precede its sync.
 func (c *Cell) ExtendProbe(duration int64) { c.disk.probeStartedAt += duration }
+
+// CheckDiskProgress returns an error if the probe in progress has taken stallTimeout at now.
+func (c *Cell) CheckDiskProgress(now int64) error {
+	if c.disk.isProbing && now >= c.disk.probeStartedAt+stallTimeout {
+		return fmt.Errorf("the disk has not completed a sync within %d ms", stallTimeout)
+	}
+	return nil
+}
 
 func (c *Cell) completeProbe(result Result) {
 	d := &c.disk

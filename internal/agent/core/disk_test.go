@@ -89,3 +89,17 @@ func TestRelinquishedCellStopsItsJobs(t *testing.T) {
 	h.cell.Advance(h.now)
 	h.expectPower(0)
 }
+
+func TestDiskStopsReceivingOnlyAfterItsStallTimeout(t *testing.T) {
+	h := newBusyHarness(t)
+	h.elapse(second)
+	for _, step := range []struct {
+		duration  int64
+		isStalled bool
+	}{{9 * second, false}, {second, true}} {
+		h.elapse(step.duration)
+		if err := h.cell.CheckDiskProgress(h.now); (err != nil) != step.isStalled {
+			t.Errorf("error = %v, expected isStalled=%t", err, step.isStalled)
+		}
+	}
+}
