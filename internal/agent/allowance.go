@@ -40,7 +40,15 @@ func (a *allowance) getOverheadPower() int64 {
 type programGrant struct {
 	instance         driver.Metered
 	power, lentPower int64
-	saveCount        int
+	// saveCount counts the operations that may borrow, and captureCount those of them that are captures.
+	saveCount, captureCount int
+}
+
+// countSave adds sign to the counts of the grant's saves.
+func (g *programGrant) countSave(isCapture bool, sign int) {
+	if g.saveCount += sign; isCapture {
+		g.captureCount += sign
+	}
 }
 
 // getReservedOverhead returns what the cell reserves for the agent besides the safety share.
@@ -115,10 +123,10 @@ func (c *cell) acquirePower(ctx context.Context, operation *core.Operation) (rel
 	var grant *programGrant
 	c.applyInput(func(int64) {
 		grant = cmp.Or(c.allowance.programs[operation.ID], &programGrant{})
-		grant.saveCount++
+		grant.countSave(isCapture, 1)
 	})
 	return func() {
-		c.applyInput(func(int64) { grant.saveCount-- })
+		c.applyInput(func(int64) { grant.countSave(isCapture, -1) })
 		endImageSave()
 	}
 }

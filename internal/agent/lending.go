@@ -59,6 +59,16 @@ func (e *needEstimator) addUsage(usage driver.Usage, capPower, declaredPower, co
 	e.peak = max(e.peak, need)
 }
 
+// addGrantUsage is addUsage for a program whose save may have a part of grant. During a capture the CPU time is that of the
+// save, and the need stays. A copy may last indefinitely while the program runs on, so what it leaves counts as the cap.
+func (e *needEstimator) addGrantUsage(usage driver.Usage, grant *programGrant, declaredPower, corePower int64) {
+	if usage.PrecedesGrant || grant.lentPower > 0 && grant.captureCount > 0 {
+		e.samples = [2]driver.Usage{}
+		return
+	}
+	e.addUsage(usage, grant.power-grant.lentPower, declaredPower, corePower)
+}
+
 // getNeed returns declaredPower until the program has been observed for two periods.
 func (e *needEstimator) getNeed(declaredPower int64) int64 {
 	if e.observedTime < 2*minPeakPeriod {
@@ -117,12 +127,7 @@ func (c *cell) estimateNeeds() {
 		// The estimator measures CPU time, and the job's devices always count with their highest draw.
 		devicePower := ledger.GetDevicePower(c.agent.Devices, w.job.Task.Spec)
 		declaredPower := w.job.Task.Spec.Power - devicePower
-		// A save may have a part of the grant. The program's need stays as it was meanwhile.
-		if usage.PrecedesGrant || grant.lentPower > 0 {
-			w.need.samples = [2]driver.Usage{}
-		} else {
-			w.need.addUsage(usage, grant.power, declaredPower, c.getCorePower())
-		}
+		w.need.addGrantUsage(usage, grant, declaredPower, c.getCorePower())
 		isChanged = c.core.SetNeededPower(taskID, devicePower+w.need.getNeed(declaredPower)) || isChanged
 		isAnyCapped = isAnyCapped || w.powerCap != 0
 	}

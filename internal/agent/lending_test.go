@@ -32,3 +32,22 @@ func TestNeedFollowsThePeakDrawAndJumpsAtTheCap(t *testing.T) {
 		}
 	}
 }
+
+func TestLenderThatReachesItsCapDuringACopyNeedsItsWholePower(t *testing.T) {
+	const declaredPower, capPower, corePower, step = 64_000, 16_000, 10_000, 50 * time.Millisecond
+	for isCapture, expected := range map[bool]int64{false: declaredPower, true: capPower} {
+		estimator := needEstimator{observedTime: time.Minute, periodEnd: time.Hour, peak: capPower}
+		grant := &programGrant{power: capPower, lentPower: capPower / 2}
+		grant.countSave(isCapture, 1)
+		var usage driver.Usage
+
+		for range 4 {
+			usage.Age, usage.CPUTime = usage.Age+step, usage.CPUTime+step*76/100
+			estimator.addGrantUsage(usage, grant, declaredPower, corePower)
+		}
+
+		if actual := estimator.getNeed(declaredPower); actual != expected {
+			t.Errorf("need with isCapture=%t = %d mW, expected %d", isCapture, actual, expected)
+		}
+	}
+}
