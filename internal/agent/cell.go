@@ -91,8 +91,8 @@ func newCell(a *agent, name, platform string, exits []*ledgerpb.ExitReport) (*ce
 		OpenInput: c.inputCache.OpenForPeer, CheckImage: c.checkImage, AwaitStaging: c.awaitStaging, MeasureArtifact: c.measureArtifact,
 		Store: c.store, Dial: c.dialPeer, Authorize: c.authorizeTransfer, OnReceived: c.recordReceived, AcceptHandoff: c.acceptHandoff,
 		GetLogDirectory: c.getLogDirectory, SendLimiter: c.sendLimiter, ReceiveLimiter: c.receiveLimiter, Pool: a.connectionPool,
-		FindLinkLimiter: a.findLinkLimiter,
-		MayAwait:        c.hasHeatToReceive, OnAbandoned: func(byteCount int64) { c.meter.addBytes(a.getTime(), int(byteCount)) },
+		FindLinkLimiter: a.findLinkLimiter, CheckDisk: c.checkDiskProgress,
+		MayAwait: c.hasHeatToReceive, OnAbandoned: func(byteCount int64) { c.meter.addBytes(a.getTime(), int(byteCount)) },
 	})
 	config := core.Config{Name: name, BootID: a.record.GetBootId(), Exits: exits, ScrubInterval: a.ScrubInterval.Milliseconds(), ScrubbedID: c.readScrubPosition()}
 	recoveryErr := c.recoverWorkspaces(&config)
@@ -164,6 +164,7 @@ func (c *cell) advanceCore(now int64) {
 			c.core.Advance(now)
 		}
 	}
+	c.updateRequestRate()
 	c.setReceiveLimit(computeReceiveLimit(reading, c.core.GetFreeHeat()))
 	c.updateAllowance(now, reading)
 	if wakeAt := c.core.NextWakeTime(); wakeAt != core.Never {
@@ -267,9 +268,6 @@ func (c *cell) SendReport(number uint64, report *ledgerpb.Report) {
 func (c *cell) SetPowerShare(taskID uint64, share float64) { c.grantPower(c.workspaces[taskID], share) }
 
 func (c *cell) SetDraw(draw core.Draw) {
-	if draw.ReceiveRate != c.draw.ReceiveRate {
-		c.receiveLimiter.SetRate(float64(draw.ReceiveRate))
-	}
 	if draw.SendRate != c.draw.SendRate {
 		c.sendLimiter.SetRate(float64(draw.SendRate))
 	}

@@ -15,6 +15,8 @@ const (
 	unlimitedBytes = math.MaxInt64
 	// minReceiveHeat is the heat of the reception that the overhead covers.
 	minReceiveHeat = hardware.OverheadReceiveMilliwatts - 1
+	// overheadRequestPercent of that reception is requested by a cell without other heat. The rest is for bursts and handshakes.
+	overheadRequestPercent = 80
 	// excessPollInterval is how often a cell asks whether it still has more bytes in its last second than its limit.
 	excessPollInterval = 100 * time.Millisecond
 )
@@ -29,6 +31,8 @@ type flowControl struct {
 	limit int64
 	// possibleBytes bounds the bytes of any second that ends before the hardware applies limit.
 	possibleBytes atomic.Int64
+	// requestRate is the rate of the cell's receive limiter. The cell's mutex guards it.
+	requestRate int64
 }
 
 // computeReceiveLimit returns the bytes a second whose heat fits in freeHeat.
@@ -41,6 +45,23 @@ func computeReceiveLimit(reading core.Reading, freeHeat int64) int64 {
 		return unlimitedBytes
 	}
 	return int64(float64(reading.LinkRate) * float64(freeHeat) / float64(reading.TransferHeat))
+}
+
+// receivesWithOverhead reports whether the cell's heat limit leaves it less for reception than its overhead has. It requires the mutex.
+func (c *cell) receivesWithOverhead() bool {
+	return c.hasLease && c.reading.Heat < minReceiveHeat && c.reading.TransferHeat > minReceiveHeat
+}
+
+// updateRequestRate paces the cell's requests by the heat that its jobs leave, or by that of its overhead. It requires the mutex.
+func (c *cell) updateRequestRate() {
+	rate := c.draw.ReceiveRate
+	if c.receivesWithOverhead() {
+		rate = computeReceiveLimit(c.reading, 0) * overheadRequestPercent / 100
+	}
+	if rate != c.flowControl.requestRate {
+		c.flowControl.requestRate = rate
+		c.receiveLimiter.SetRate(float64(rate))
+	}
 }
 
 // countHeatingBytes returns the bytes a second for which jobs must leave heat.
@@ -133,6 +154,9 @@ func (c *cell) hasHeatToReceive(awaitedBytes int64) bool {
 	reading, jobHeat := c.reading, max(c.draw.Heat, c.reportedHeat.Load())
 	if reading.TransferHeat <= max(0, reading.Heat-jobHeat) {
 		return true
+	}
+	if c.receivesWithOverhead() {
+		return true // The port's limit bounds the heat, and no job waits for it.
 	}
 	countFreeBytes := func(jobHeat, percent int64) int64 {
 		return reading.LinkRate * ((reading.Heat - jobHeat) * percent / 100) / reading.TransferHeat

@@ -167,3 +167,10 @@ func (c *cell) dialAddress(ctx context.Context, targetCell, address string, isPr
 	}
 	return c.agent.WrapTransfer(c.agent.paceGroundLink(targetCell, connection, raw)), nil
 }
+
+// checkDiskProgress implements checkpoint.TransportConfig.CheckDisk.
+func (c *cell) checkDiskProgress() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.core.CheckDiskProgress(c.agent.getTime())
+}

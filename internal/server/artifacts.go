@@ -178,12 +178,12 @@ func (s *dataRelay) uploadPart(ctx context.Context, object *storedObject, offset
 	errs := []error{errors.New("no cell accepts the upload")}
 	for index := range replicas {
 		request.Chain = slices.Concat(replicas[index:], replicas[:index])
-		result, err := s.newTransport().Upload(ctx, request)
+		result, err := s.uploadToChain(ctx, object, request)
 		if errors.Is(err, checkpoint.ErrConflict) {
 			return result, status.Errorf(codes.InvalidArgument, "data does not match sha256, and was discarded: %v", err)
 		}
-		if err == nil {
-			return result, nil
+		if err == nil || errors.Is(err, errChainChanged) {
+			return result, err
 		}
 		errs = append(errs, err)
 	}

@@ -35,6 +35,7 @@ const maxOpenAttempts = 5
 type storedObject struct {
 	*ledgerpb.Object
 	cells map[string]*ledgerpb.Cell
+	shard uint32
 }
 
 // queryObject runs a query for one object. It returns nil if there is none.
@@ -43,7 +44,7 @@ func (s *dataRelay) queryObject(ctx context.Context, shard uint32, query *shardp
 	if len(result.GetObjects()) == 0 {
 		return nil, err
 	}
-	object := &storedObject{result.Objects[0], map[string]*ledgerpb.Cell{}}
+	object := &storedObject{result.Objects[0], map[string]*ledgerpb.Cell{}, shard}
 	for _, cell := range result.Cells {
 		object.cells[cell.Record.Name] = cell.Record
 	}

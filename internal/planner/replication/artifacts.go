@@ -88,7 +88,7 @@ func (m *Manager) ChangeArtifact(now int64, command *ledgerpb.ArtifactCommand) *
 func (m *Manager) planUploadReplicas(now int64, old *ledgerpb.Object) *ledgerpb.Object {
 	object := proto.CloneOf(old)
 	for _, replica := range object.Replicas {
-		replica.Retiring = replica.Retiring || !lifecycle.IsConnected(m.state, replica.Cell)
+		replica.Retiring = replica.Retiring || !lifecycle.IsConnected(m.state, replica.Cell) && !m.keepsSilentReplica(now, old, nil, replica.Cell, false)
 	}
 	if proto.Equal(object, old) || m.state.IsReconciling() {
 		return old

@@ -70,11 +70,9 @@ func (m *Manager) hasConnectedHolder(object *ledgerpb.Object) bool {
 	})
 }
 
-// cannotReceive reports whether a transfer to the cell would stall: it is quarantined, or its agent holds
-// the rate at zero because it has no sensor or its heat limit leaves nothing beside the safety share.
+// cannotReceive reports whether a transfer to the cell would stall, or nearly so: it is quarantined, has no sensor, or lacks heat.
 func cannotReceive(now int64, cell *ledger.Cell) bool {
-	return ledger.IsQuarantined(cell.Record) || cell.Record.Agent.GetSensorLost() ||
-		cell.Record.Telemetry.GetTransferHeat() > 0 && cell.Timeline.At(now).Limit.Heat == 0 && !ledger.IsGround(cell.Record)
+	return ledger.IsQuarantined(cell.Record) || cell.Record.Agent.GetSensorLost() || lacksHeat(now, cell)
 }
 
 // CanTakeCopy reports whether the cell may be designated as a holder.

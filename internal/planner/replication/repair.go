@@ -217,7 +217,7 @@ func (m *Manager) PlanReplicas(now int64, object *ledgerpb.Object, task *ledgerp
 	}
 	for _, replica := range object.Replicas {
 		cell := m.state.Cell(replica.Cell)
-		if !isInUse(task, replica) && (!ledger.IsDurable(cell.Record) || !replica.Verified && cannotReceive(now, cell)) {
+		if !isInUse(task, replica) && (!ledger.IsDurable(cell.Record) || !replica.Verified && m.isUnfitToReceive(now, object, task, cell)) {
 			replica.Retiring, replica.Fetching = true, false
 		}
 	}
@@ -236,7 +236,7 @@ func (m *Manager) PlanReplicas(now int64, object *ledgerpb.Object, task *ledgerp
 		// A job may exit during its move, whose chain may be too short for its result.
 		m.addMissingReplicas(now, object, task, ownCell)
 	}
-	m.sortReplicas(object, ownCell)
+	m.sortReplicas(object, cmp.Or(ownCell, getStagingCell(object)))
 	m.admitPointFetches(object, task)
 	return m.admitFetches(object, task)
 }
@@ -284,8 +284,11 @@ func (m *Manager) addMissingReplicas(now int64, object *ledgerpb.Object, task *l
 		if cell != nil && !m.isUsefulPlatform(counted, m.FindPlatformOf(cell.Name)) {
 			cell = nil
 		}
-		if task != nil && ownCell != "" && (cell == nil || len(counted) > 1 && !m.hasRemoteHolder(task, append(counted[:len(counted):len(counted)], cell.Name))) {
+		if source := getSourceCell(object, task); source != "" && (cell == nil || len(counted) > 1 && !m.hasRemoteHolder(source, append(counted[:len(counted):len(counted)], cell.Name))) {
 			cell = cmp.Or(m.chooseSilentHolder(now, object, task, counted), cell)
+		}
+		if cell == nil {
+			cell = m.chooseHeatlessHolder(now, object, task, counted)
 		}
 		if cell == nil {
 			return
@@ -416,14 +419,14 @@ func (m *Manager) ReplaceFailedReplica(now int64, cellName string, report *ledge
 	// A cell on a silent platform may not know yet that it is a replica.
 	if report.FailedCell != "" && !m.FindPlatformOf(report.FailedCell).isSilent() {
 		m.PenalizeCell(now, report.FailedCell)
-		if !report.IsCongested {
+		if !report.IsCongested && !ledger.IsQuarantined(m.state.Cell(report.FailedCell).Record) {
 			m.recordLinkFailure(now, cellName, report.FailedCell)
 		}
 	}
 	var failedCells []string
 	for _, replica := range old.Replicas {
-		isFailed := replica.Cell == report.FailedCell || !lifecycle.IsConnected(m.state, replica.Cell) || cannotReceive(now, m.state.Cell(replica.Cell)) ||
-			m.needsGroundDetour(now, task, replica)
+		isFailed := replica.Cell == report.FailedCell || !lifecycle.IsConnected(m.state, replica.Cell) || m.isUnfitToReceive(now, old, task, m.state.Cell(replica.Cell)) ||
+			m.needsGroundDetour(now, task, replica) || m.isIsolatedFromUpload(now, old, replica)
 		if isFailed && !isInUse(task, replica) && !m.keepsSilentReplica(now, old, task, replica.Cell, replica.Cell == report.FailedCell) && (!replica.Retiring || replica.Fetching) {
 			failedCells = append(failedCells, replica.Cell)
 		}

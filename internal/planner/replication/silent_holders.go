@@ -9,7 +9,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
-// Two platforms may never be in contact at once. A job therefore gets a holder on a silent platform if it has no other.
+// Two platforms may never be in contact at once. A job or an ingest therefore gets a holder on a silent platform if it has no other.
 // That cell learns of the replica at its next contact, and from then on receives over the crosslink, in contact or not.
 
 // isSilent reports whether no cell of the platform is connected.
@@ -22,7 +22,16 @@ func (m *Manager) mayAwaitContact(now int64, cell *ledger.Cell) bool {
 	return isHealthy(cell) && !cannotReceive(now, cell) && !ledger.IsGround(cell.Record) && m.state.GetNextContact(cell.Record.Platform, now) != timeline.Forever
 }
 
-// chooseSilentHolder returns a cell for a further copy of the started task on the silent platform whose planned contact is next, or nil.
+// getSourceCell returns the cell that sends the next version of object over the crosslinks: that of task,
+// which may be nil, or the origin of an incomplete artifact. It returns "" if there is none.
+func getSourceCell(object *ledgerpb.Object, task *ledgerpb.Task) string {
+	if task == nil && object.Content == nil && object.HomePlatform == "" {
+		return ledger.GetActiveOrigin(object)
+	}
+	return getOwnCell(task)
+}
+
+// chooseSilentHolder returns a cell for a further copy of object on the silent platform whose planned contact is next, or nil.
 func (m *Manager) chooseSilentHolder(now int64, object *ledgerpb.Object, task *ledgerpb.Task, holders []string) (best *ledger.Cell) {
 	bestContact, offset := int64(timeline.Forever), m.hashPlacement(object, task, holders)
 	for index := range uint64(len(m.platforms)) {
@@ -42,28 +51,28 @@ func (m *Manager) chooseSilentHolder(now int64, object *ledgerpb.Object, task *l
 	return best
 }
 
-// keepsSilentReplica reports whether a replica of the started task stays although its platform is silent. It
+// keepsSilentReplica reports whether a replica of an object with a source cell stays although its platform is silent. It
 // stays if no connected cell could replace it, and in a planned gap also until a copy to it has failed.
 func (m *Manager) keepsSilentReplica(now int64, object *ledgerpb.Object, task *ledgerpb.Task, name string, hasFailed bool) bool {
-	cell, platform := m.state.Cell(name), m.FindPlatformOf(name)
-	if !ledger.IsStarted(task) || !platform.isSilent() || platform.IsIsolated(now) || !m.mayAwaitContact(now, cell) ||
+	cell, platform, source := m.state.Cell(name), m.FindPlatformOf(name), getSourceCell(object, task)
+	if source == "" || !platform.isSilent() || platform.IsIsolated(now) || !m.mayAwaitContact(now, cell) ||
 		m.needsGroundDetour(now, task, ledger.FindReplica(object, name)) {
 		return false
 	}
 	if !hasFailed && !m.state.IsInPlannedContact(platform.Name, now) {
 		return true
 	}
-	holders := slices.DeleteFunc(listActiveReplicas(object, task.Cell), func(holder string) bool {
-		return holder != task.Cell && !lifecycle.IsConnected(m.state, holder)
+	holders := slices.DeleteFunc(listActiveReplicas(object, source), func(holder string) bool {
+		return holder != source && !lifecycle.IsConnected(m.state, holder)
 	})
-	if m.hasRemoteHolder(task, holders) {
+	if m.hasRemoteHolder(source, holders) {
 		return false
 	}
 	// A third holder is always chosen for diversity.
-	replacement := m.ChooseHolder(now, object, task, []string{task.Cell, task.Cell})
-	return replacement == nil || !m.isRemote(task, replacement.Name)
+	replacement := m.ChooseHolder(now, object, task, []string{source, source})
+	return replacement == nil || m.FindPlatformOf(replacement.Name) == m.FindPlatformOf(source)
 }
 
-func (m *Manager) hasRemoteHolder(task *ledgerpb.Task, holders []string) bool {
-	return slices.ContainsFunc(holders, func(holder string) bool { return m.isRemote(task, holder) })
+func (m *Manager) hasRemoteHolder(source string, holders []string) bool {
+	return slices.ContainsFunc(holders, func(holder string) bool { return m.FindPlatformOf(holder) != m.FindPlatformOf(source) })
 }
