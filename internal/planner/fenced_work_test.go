@@ -188,6 +188,37 @@ func TestDelayedDiskFaultOfASilentCellDiscardsNoResult(t *testing.T) {
 	g.expectCollectingFrom("p0-c0")
 }
 
+func TestResultOnAFaultyDiskIsAwaitedUntilItsCellCanReportARecovery(t *testing.T) {
+	for name, hasRecovered := range map[string]bool{"recovered": true, "still faulty": false} {
+		t.Run(name, func(t *testing.T) {
+			g := newGapTest(t, 2, expiresInGap, func(spec *pb.Spec) { spec.Platforms = []string{"p0"} })
+			reportDisk := func(fault string) {
+				g.report(&pb.Report{Cell: "p0-c0", Kind: &pb.Report_Disk{Disk: &pb.DiskReport{Fault: fault}}}, pb.Refusal_REFUSAL_NONE)
+			}
+			g.enterGap()
+			g.reportJobEnd(g.dispatched.Id)
+			reportDisk("a sync blocks")
+			g.execute(&pb.Command{Kind: &pb.Command_FenceCell{FenceCell: "p0-c0"}}, pb.Refusal_REFUSAL_NONE)
+			g.advance(2 * liveness.ResetTimeout)
+			g.expectCollectingFrom("p0-c0")
+
+			g.returnCell(g.getPartner(), &pb.ContactReport{})
+			g.returnCell("p0-c0", &pb.ContactReport{})
+			g.publishSafetyShare("p0-c0") // The planner visits the cell.
+			g.advance(second)
+			if hasRecovered {
+				reportDisk("")
+			}
+
+			if g.advance(minute); hasRecovered {
+				g.expectCollectingFrom("p0-c0")
+			} else {
+				g.expectRejection()
+			}
+		})
+	}
+}
+
 func TestPointIsKeptWhileNoCellCouldResumeWithoutIt(t *testing.T) {
 	g := newGapTest(t, 2, func(spec *pb.Spec) { spec.Platforms = []string{"p0"} })
 	g.report(&pb.Report{Cell: "p0-c0", Kind: &pb.Report_Checkpoint{Checkpoint: g.newPoint(1, 1, "p0-c0")}}, pb.Refusal_REFUSAL_NONE)

@@ -142,7 +142,9 @@ func (m *Monitor) mayReturnResult(now int64, task *ledgerpb.Task, fenced *ledger
 	case isGone(record) || now >= task.Spec.Deadline+ResultTimeout:
 		return false
 	case m.HasReported(now, cell.Name):
-		return ledger.HasDiskFault(record) && fenced.HasExited && now < fenced.StoppedAt+ResetTimeout
+		// The disk may have recovered in a gap, and its report follows the ContactReport.
+		reportedBy := max(m.links[record.Platform].reachableSince, m.leaderSince) + m.getUnreachableTimeout(cell)
+		return ledger.HasDiskFault(record) && fenced.HasExited && now < max(fenced.StoppedAt+ResetTimeout, reportedBy)
 	case m.isResponsive(now, cell):
 		return true // Its reports follow its schedule.
 	case !fenced.HasExited && !ledger.IsCollecting(m.state.Task(task.Id)) && m.getLastAcknowledgement(cell.Name) >= fenced.StoppedAt+exitReportDelay:
