@@ -1,6 +1,9 @@
 package planner
 
-import "github.com/kobalt-orbital/umbra/internal/planner/estimates"
+import (
+	"github.com/kobalt-orbital/umbra/internal/planner/estimates"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
+)
 
 // Pressure summarizes a shard for the servers that choose where a task overflows. journal/sharding.md has the figures.
 type Pressure struct {
@@ -10,6 +13,8 @@ type Pressure struct {
 	Permille int64
 	// MaxCellPower is the highest present limit of a schedulable cell. It is 0 if there is none.
 	MaxCellPower int64
+	// NextContactAt is the first planned contact while every platform is in a planned gap, and otherwise 0.
+	NextContactAt int64
 }
 
 const (
@@ -41,7 +46,24 @@ func (p *Planner) MeasurePressure(now int64) Pressure {
 			result.MaxCellPower = max(result.MaxCellPower, step.Limit.Power)
 		}
 	}
+	if result.MaxCellPower == 0 {
+		result.NextContactAt = p.findNextContact(now)
+	}
 	result.Permille = 1000*f.queuedWatts/max(1, estimates.ToWatts(f.capacity.Power)) - 1000*freeWatts/max(1, limitWatts)
 	f.pressure = cachedPressure{result, now / pressureLifetime}
 	return result
+}
+
+// findNextContact returns the first planned contact of any platform that runs jobs, timeline.Forever if none follows, or 0 during one.
+func (p *Planner) findNextContact(now int64) int64 {
+	contactAt := int64(timeline.Forever)
+	for _, platform := range p.replicas.ListPlatforms() {
+		if !platform.IsGround() {
+			contactAt = min(contactAt, p.state.GetNextContact(platform.Name, now))
+		}
+	}
+	if contactAt <= now {
+		return 0
+	}
+	return contactAt
 }

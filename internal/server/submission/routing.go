@@ -29,6 +29,8 @@ type shardHealth struct {
 	// maxCellPower is 0 for a new shard until its agents connect.
 	pressure, maxCellPower atomic.Int64
 	ledgerTime             atomic.Int64
+	// nextContactAt is planner.Pressure.NextContactAt.
+	nextContactAt atomic.Int64
 	// cellClasses is nil before the first probe.
 	cellClasses atomic.Pointer[[]*ledgerpb.CellClass]
 }
@@ -50,6 +52,7 @@ func (r *Router) RecordProbe(shard uint32, result *shardpb.QueryResult) {
 		health.cellClasses.Store(&result.CellClasses)
 		health.pressure.Store(result.PressurePermille)
 		health.maxCellPower.Store(result.MaxCellPower)
+		health.nextContactAt.Store(result.NextContactAt)
 		health.hasCells.Store(result.MaxCellPower > 0 || result.Reconciling)
 	}
 }
@@ -71,6 +74,23 @@ func (r *Router) probeUnlessAnyHasCells(ctx context.Context, shards []uint32) er
 		return nil
 	}
 	return err
+}
+
+// narrowToTimelyShards returns shards without those whose next contact is too late for spec, unless no available one remains.
+// A shard with a cell in service, or that is being restored, always remains. The result must not be modified.
+func (r *Router) narrowToTimelyShards(shards []uint32, spec *ledgerpb.Spec) []uint32 {
+	isLate := func(shard uint32) bool {
+		health := &r.shardHealth[shard]
+		contactAt := health.nextContactAt.Load()
+		return contactAt != 0 && contactAt > spec.Deadline-spec.Duration && !health.hasCells.Load()
+	}
+	if !slices.ContainsFunc(shards, isLate) {
+		return shards
+	}
+	if timely := slices.DeleteFunc(slices.Clone(shards), isLate); slices.ContainsFunc(timely, r.IsAvailable) {
+		return timely
+	}
+	return shards
 }
 
 // chooseGroupShard returns the one of shards that decides a new group. While that shard has a cell in service,
@@ -108,7 +128,7 @@ func (r *Router) routeSubmission(current *directory.View, submit *ledgerpb.Submi
 		submit.ForwardTo = submit.GroupOwner
 		return
 	}
-	eligible := r.ListEligibleShards(current, submit.Spec)
+	eligible := r.narrowToTimelyShards(r.ListEligibleShards(current, submit.Spec), submit.Spec)
 	if len(eligible) == 0 {
 		return
 	}

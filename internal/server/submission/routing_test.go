@@ -38,3 +38,28 @@ func TestOverflowIsOfferedOnlyToAShardThatServesTheTaskBetter(t *testing.T) {
 		}
 	}
 }
+
+func TestTaskLeavesAHomeWhoseNextContactIsTooLate(t *testing.T) {
+	view := directory.NewView(directory.Directory{Directory: &directorypb.Directory{
+		Shards: []*directorypb.Shard{{}, {}}, Platforms: map[string]uint32{"p0": 0, "p1": 1},
+	}})
+	for name, test := range map[string]struct {
+		home, other *shardpb.QueryResult
+		isForwarded bool
+	}{
+		"a late home":                       {&shardpb.QueryResult{NextContactAt: 91}, &shardpb.QueryResult{NextContactAt: 50}, true},
+		"a home that is later, but in time": {&shardpb.QueryResult{NextContactAt: 90}, &shardpb.QueryResult{NextContactAt: 50}, false},
+		"two late shards":                   {&shardpb.QueryResult{NextContactAt: 200}, &shardpb.QueryResult{NextContactAt: 100}, false},
+		"a home that is being restored":     {&shardpb.QueryResult{NextContactAt: 200, Reconciling: true}, &shardpb.QueryResult{NextContactAt: 50}, false},
+		"a shard that has failed its probe": {&shardpb.QueryResult{NextContactAt: 200}, nil, false},
+	} {
+		router := &Router{DrawIndex: func(int) int { return 0 }}
+		router.RecordProbe(0, test.home)
+		router.RecordProbe(1, test.other)
+		submit := &ledgerpb.SubmitCommand{Spec: &ledgerpb.Spec{MinPower: 1, Duration: 10, Deadline: 100}}
+		router.routeSubmission(view, submit, 0)
+		if isForwarded := submit.GetForwardTo() == 1; isForwarded != test.isForwarded {
+			t.Errorf("%s: command = {%v}, expected isForwarded=%t", name, submit, test.isForwarded)
+		}
+	}
+}

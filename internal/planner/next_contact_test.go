@@ -1,0 +1,21 @@
+package planner_test
+
+import (
+	"testing"
+
+	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+func TestPressureOfAShardOutOfContactHasItsNextContact(t *testing.T) {
+	d := newDataPlane(t, 2, 1)
+	expected := d.now + 10*minute
+	for platform, gapLength := range map[string]int64{"p0": 20 * minute, "p1": 10 * minute} {
+		d.replaceLinkPlan(&pb.LinkPlan{Platform: platform, GroundLink: d.listAlternatingSteps(0, gapLength)})
+		d.silencePlatform(platform)
+	}
+	d.advance(4 * second)
+
+	if actual := d.planner.MeasurePressure(d.now).NextContactAt; actual != expected {
+		t.Errorf("NextContactAt = %d, expected %d", actual, expected)
+	}
+}
