@@ -121,7 +121,7 @@ func (s *Server) authorizeCall(ctx context.Context, method string) (*caller, err
 		return origin, nil
 	}
 	if headers := metadata.ValueFromIncomingContext(ctx, "authorization"); len(headers) > 0 {
-		claims, err := s.verifyBearer(headers[0])
+		claims, err := s.verifyBearer(ctx, headers[0])
 		if err != nil {
 			return nil, err
 		}
@@ -149,12 +149,18 @@ func (s *Server) authorizeCall(ctx context.Context, method string) (*caller, err
 var errNoToken = status.Error(codes.Unauthenticated, "the request needs the header 'Authorization: Bearer TOKEN'")
 
 // verifyBearer checks the signature and the expiry of the token in an Authorization header.
-func (s *Server) verifyBearer(header string) (*auth.Claims, error) {
+func (s *Server) verifyBearer(ctx context.Context, header string) (*auth.Claims, error) {
 	token, ok := auth.ExtractBearerToken(header)
 	if !ok {
 		return nil, errNoToken
 	}
 	claims, err := s.verifier.VerifyToken(token, s.readLedgerTime())
+	if err != nil && s.namesLaterKey(token) {
+		if err := s.readLaterKey(ctx); err != nil {
+			return nil, err
+		}
+		claims, err = s.verifier.VerifyToken(token, s.readLedgerTime())
+	}
 	if err != nil {
 		return nil, status.Error(codes.Unauthenticated, err.Error())
 	}

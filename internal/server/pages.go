@@ -7,6 +7,7 @@ import (
 	"net/http/pprof"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -39,11 +40,13 @@ func (s *Server) registerPages() {
 
 func (s *Server) requireRoles(allowed roleSet, page http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		claims, err := s.verifyBearer(request.Header.Get("Authorization"))
+		claims, err := s.verifyBearer(request.Context(), request.Header.Get("Authorization"))
 		if err == nil {
 			err = s.checkValidity(&caller{claims: claims})
 		}
 		switch {
+		case status.Code(err) == codes.Unavailable:
+			http.Error(writer, status.Convert(err).Message(), http.StatusServiceUnavailable)
 		case err != nil:
 			writer.Header().Set("WWW-Authenticate", "Bearer")
 			http.Error(writer, status.Convert(err).Message(), http.StatusUnauthorized)

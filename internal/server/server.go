@@ -95,6 +95,7 @@ type Server struct {
 	*ledgerClock
 	dataLock    io.Closer
 	verifier    *auth.Verifier
+	keyLookup   sync.Mutex
 	listener    net.Listener
 	gateway     *gateway.Gateway
 	metrics     *metrics
