@@ -117,8 +117,12 @@ func (s *clusterService) RevokeNode(ctx context.Context, request *umbrav1.Revoke
 		return nil, checker.Err()
 	}
 	// A mistyped name, or that of a cell whose agent has another, would leave the node valid.
-	if !request.Force && !slices.ContainsFunc(s.collectRenewals(ctx), func(renewal *serverpb.Renewal) bool { return renewal.Node == identity.String() }) {
+	renewals := slices.DeleteFunc(s.collectRenewals(ctx), func(renewal *serverpb.Renewal) bool { return renewal.Node != identity.String() })
+	if !request.Force && len(renewals) == 0 {
 		return nil, status.Errorf(codes.NotFound, "no running server has heard from %s; force the revocation if the name is right", identity)
+	}
+	if err := s.recordRevokedCells(ctx, identity, renewals); err != nil {
+		return nil, err
 	}
 	_, err := s.updateDirectory(ctx, newOperatorAudit(ctx, identity.String()), func(edited directory.Directory) error {
 		edited.RevokeNode(identity, time.Now())

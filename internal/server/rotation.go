@@ -123,8 +123,8 @@ func applyRotationStep(edited directory.Directory, step umbrav1.RotationStep) er
 	return nil
 }
 
-// checkNodesAreCurrent fails unless every server, every cell that has had an agent,
-// and every hardware node or joined agent that is not revoked has followed the last change of authorities.
+// checkNodesAreCurrent fails unless every server, and every cell's agent,
+// hardware node or joined agent that is not revoked, has followed the last change of authorities.
 func (s *directoryCache) checkNodesAreCurrent(ctx context.Context, current directory.Directory) error {
 	nodes, err := s.collectNodes(ctx, current)
 	if err != nil {
@@ -132,6 +132,13 @@ func (s *directoryCache) checkNodesAreCurrent(ctx context.Context, current direc
 	}
 	if err := s.shards.QueryEveryPage(ctx, 0, &shardpb.Query{Kind: &shardpb.Query_Audit{}}, nodes.addAuditedJoins); err != nil {
 		return err
+	}
+	revokedCells, err := s.listRevokedCells(ctx, current, nodes)
+	if err != nil {
+		return err
+	}
+	for _, cell := range revokedCells {
+		delete(nodes.mayCellRun, cellNodePrefix+cell)
 	}
 	required := slices.Concat(slices.Collect(maps.Keys(nodes.mayCellRun)), slices.Collect(maps.Keys(nodes.hardwareValidUntil)), nodes.listJoinedAgents(current))
 	for _, server := range current.Servers {
