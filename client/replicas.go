@@ -16,11 +16,16 @@ const membershipPollInterval = 200 * time.Millisecond
 
 // SetReplicas sets the servers of a shard, and waits until they are its only voters.
 func (c *Client) SetReplicas(ctx context.Context, shard uint32, servers []string) error {
+	return c.changeReplicas(ctx, shard, servers, nil)
+}
+
+// changeReplicas is SetReplicas, except that lostLearners need not vote.
+func (c *Client) changeReplicas(ctx context.Context, shard uint32, servers, lostLearners []string) error {
 	if _, err := c.Cluster.SetReplicas(ctx, &umbrav1.SetReplicasRequest{Shard: shard, Servers: servers}); err != nil {
 		return err
 	}
 	return c.waitForCluster(ctx, func(cluster *umbrav1.GetClusterResponse) bool {
-		return int(shard) < len(cluster.Shards) && hasVoters(cluster.Shards[shard], servers)
+		return int(shard) < len(cluster.Shards) && hasVoters(cluster.Shards[shard], servers, lostLearners)
 	})
 }
 
@@ -49,10 +54,22 @@ func (c *Client) waitForCluster(ctx context.Context, condition func(*umbrav1.Get
 	}
 }
 
-func hasVoters(shard *umbrav1.ShardStatus, servers []string) bool {
+func hasVoters(shard *umbrav1.ShardStatus, servers, lostLearners []string) bool {
 	return shard.Leader != "" && len(shard.Replicas) == len(servers) && !slices.ContainsFunc(shard.Replicas, func(replica *umbrav1.ReplicaStatus) bool {
-		return replica.Learner || !slices.Contains(servers, replica.Server)
+		return replica.Learner && !slices.Contains(lostLearners, replica.Server) || !slices.Contains(servers, replica.Server)
 	})
+}
+
+// listLostLearners returns the learners of shard that do not answer, other than successor. A forced recovery
+// leaves each lost server as one, and the replacement of one such server must not wait for the others.
+func listLostLearners(cluster *umbrav1.GetClusterResponse, shard *umbrav1.ShardStatus, successor string) (names []string) {
+	for _, server := range cluster.Servers {
+		isVoter := slices.ContainsFunc(shard.Replicas, func(replica *umbrav1.ReplicaStatus) bool { return replica.Server == server.Name && !replica.Learner })
+		if server.Error != "" && server.Name != successor && !isVoter {
+			names = append(names, server.Name)
+		}
+	}
+	return names
 }
 
 // RemoveServer moves each replica of a server, which may be dead, and then
@@ -70,7 +87,7 @@ func (c *Client) RemoveServer(ctx context.Context, name, successor string) error
 		}
 		servers, err := planReplacement(cluster, cluster.Shards[shard].DesiredReplicas, name, successor)
 		if err == nil {
-			err = c.SetReplicas(ctx, uint32(shard), servers)
+			err = c.changeReplicas(ctx, uint32(shard), servers, listLostLearners(cluster, cluster.Shards[shard], successor))
 		}
 		if err != nil {
 			return fmt.Errorf("shard %d: %w", shard, err)

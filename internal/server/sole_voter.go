@@ -105,18 +105,29 @@ func (s *directoryCache) checkReplicasAnswer(ctx context.Context, shardID uint32
 	if slices.Equal(servers, s.listReplicas(shardID)) {
 		return nil
 	}
-	var unanswered []string
+	var silent, unanswered []string
 	for _, answer := range callEveryServer(ctx, s, func(ctx context.Context, control serverpb.ControlServiceClient) (*serverpb.GetStatusResponse, error) {
 		return control.GetStatus(ctx, &serverpb.GetStatusRequest{})
 	}) {
-		if answer.err != nil && slices.Contains(servers, answer.name) {
+		if answer.err == nil {
+			continue
+		}
+		if silent = append(silent, answer.name); slices.Contains(servers, answer.name) {
 			unanswered = append(unanswered, answer.name)
 		}
 	}
-	if 2*len(unanswered) > len(servers) {
+	if 2*len(unanswered) > len(servers) && !replacesOnlyUnanswered(s.listReplicas(shardID), servers, silent) {
 		return status.Errorf(codes.Unavailable, "servers %q do not answer, and are most of the replicas of shard %d; start them first", unanswered, shardID)
 	}
 	return nil
+}
+
+// replacesOnlyUnanswered reports whether next keeps every one of present that answers, and adds only servers that do.
+// After a forced recovery most replicas are lost, and each such step brings the shard closer to a quorum of them.
+func replacesOnlyUnanswered(present, next, silent []string) bool {
+	isRemovedButRunning := func(name string) bool { return !slices.Contains(next, name) && !slices.Contains(silent, name) }
+	isAddedButSilent := func(name string) bool { return !slices.Contains(present, name) && slices.Contains(silent, name) }
+	return !slices.ContainsFunc(present, isRemovedButRunning) && !slices.ContainsFunc(next, isAddedButSilent)
 }
 
 // repairDirectoryCopies has each leader send the directory to every server that has an older
