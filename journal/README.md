@@ -224,9 +224,15 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | An archive stopped for good after a rotation of the authority | [bug-archive-outlasts-its-configuration](bug-archive-outlasts-its-configuration.md) |
 | One hung server stopped the archive for 10 s | [bug-archive-stalls-on-hung-server](bug-archive-stalls-on-hung-server.md) |
 | One unavailable shard stopped the archive of the others | [bug-archive-waits-for-every-shard](bug-archive-waits-for-every-shard.md) |
+| A server that was cut off refused the tokens of a new key | [bug-cut-off-server-refuses-new-tokens](bug-cut-off-server-refuses-new-tokens.md) |
+| A gap used up the wait for a result on a faulty disk | [bug-gap-expires-result-on-faulty-disk](bug-gap-expires-result-on-faulty-disk.md) |
+| A cell without heat blocked the commits of healthy cells | [bug-heatless-cell-blocks-commits](bug-heatless-cell-blocks-commits.md) |
+| An ingest never completed if contacts did not overlap | [bug-ingest-needs-overlapping-contacts](bug-ingest-needs-overlapping-contacts.md) |
+| A lender stayed capped while its checkpoint was copied | [bug-lender-stays-capped-during-copy](bug-lender-stays-capped-during-copy.md) |
 | A recreated cluster deleted the data of the first | [bug-recreated-cluster-deletes-data](bug-recreated-cluster-deletes-data.md) |
 | The finish of a restore deleted data that its source merely lacked | [bug-finish-deletes-unknown-data](bug-finish-deletes-unknown-data.md) |
 | A forced recovery lost commits that the archive had | [bug-recovery-ignores-archive](bug-recovery-ignores-archive.md) |
+| The replacement of one lost server waited for the others | [bug-replacement-waits-for-lost-servers](bug-replacement-waits-for-lost-servers.md) |
 | The way back to an earlier release lost outputs | [bug-return-to-earlier-release](bug-return-to-earlier-release.md) |
 | An archive of small files was refused as too large | [bug-archive-of-small-files](bug-archive-of-small-files.md) |
 | A shard without platforms kept its share of artifact names | [bug-artifacts-of-emptied-shard](bug-artifacts-of-emptied-shard.md) |
@@ -288,6 +294,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A drain moved a job without its stop signal, or too late for its deadline | [bug-move-skips-stop-signal](bug-move-skips-stop-signal.md) |
 | A maintenance got a job rejected that would have ended before it | [bug-maintenance-rejects-earlier-job](bug-maintenance-rejects-earlier-job.md) |
 | An image's LD_PRELOAD broke every `umbra job` command | [bug-preload-breaks-job-commands](bug-preload-breaks-job-commands.md) |
+| A revoked agent blocked the rotation of the authority | [bug-revoked-agent-blocks-rotation](bug-revoked-agent-blocks-rotation.md) |
 | A short cut suspended a job for the rest of its evacuation | [bug-short-cut-stalls-moving-job](bug-short-cut-stalls-moving-job.md) |
 | A cut that ended during a move cost a job its work or its deadline | [bug-cut-stalls-move](bug-cut-stalls-move.md) |
 | A move kept a task accepted past its deadline | [bug-move-outlasts-deadline](bug-move-outlasts-deadline.md) |
@@ -354,11 +361,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | An overrunning job was stopped for a booking after its deadline | [bug-overrun-yields-to-late-booking](bug-overrun-yields-to-late-booking.md) |
 | A critical task dropped the wrong job on two shards | [bug-quota-victim-order](bug-quota-victim-order.md) |
 | Jobs of two shards saved one after the other for a critical task | [bug-serial-quota-saves](bug-serial-quota-saves.md) |
+| A holder with a stalled disk kept its transfers open | [bug-stalled-holder-keeps-transfer-open](bug-stalled-holder-keeps-transfer-open.md) |
 | A task starts on a shard that its cancellation has not reached | [bug-start-overtakes-cancellation](bug-start-overtakes-cancellation.md) |
 | A window 10 minutes ahead stopped an overrunning job | [bug-distant-window-stops-overrun](bug-distant-window-stops-overrun.md) |
 | A requeued critical task took no quota | [bug-requeued-critical-takes-no-quota](bug-requeued-critical-takes-no-quota.md) |
 | A task that needed the quota and the memory of one job never started | [bug-quota-victim-loses-scheduled-eviction](bug-quota-victim-loses-scheduled-eviction.md) |
 | An overrunning job got an accepted task rejected | [bug-overrun-takes-memory-of-booking](bug-overrun-takes-memory-of-booking.md) |
+| Tasks went to a shard whose next contact was too late | [bug-task-goes-to-shard-with-late-contact](bug-task-goes-to-shard-with-late-contact.md) |
+| An upload kept a holder that had failed | [bug-upload-keeps-failed-holder](bug-upload-keeps-failed-holder.md) |
 | A window evicted overrunning jobs whose memory it did not need | [bug-window-evicts-unrelated-overruns](bug-window-evicts-unrelated-overruns.md) |
 | A window evicted a job, and then did not start | [bug-window-evicts-without-starting](bug-window-evicts-without-starting.md) |
 | Overrunning jobs stopped each other in turn under an energy quota | [bug-overruns-cycle-under-energy-quota](bug-overruns-cycle-under-energy-quota.md) |
