@@ -30,6 +30,12 @@ func (t *Task) isCellOfDispatch(revision *Revision) bool {
 	return last != nil && last.Grants.Partner != "" && revision.Epoch > last.Grants.HandoffEpoch && (revision.Cell == last.Cell || revision.Cell == last.Grants.Partner)
 }
 
+// isOfferedResult reports whether revision has the instance with which a partner delivers the success of the last one.
+func (t *Task) isOfferedResult(revision *Revision) bool {
+	last := t.findLastInstance(revision)
+	return last != nil && last.IsHandoff(&revision.TaskRecord) && t.hasEvent(JobExited, last.Epoch)
+}
+
 // isTransfer reports whether revision moves the job of previous to another cell. A collection from either cell of a dispatch moves none.
 func (t *Task) isTransfer(previous, revision *Revision) bool {
 	return previous.IsStarted() && revision.IsStarted() && revision.Cell != previous.Cell && (!t.isCollecting(revision) || !t.isCellOfDispatch(revision))

@@ -38,7 +38,7 @@ func (t *taskChecker) checkCollection(previous, revision *Revision) {
 		return
 	}
 	for _, earlier := range slices.Backward(t.Revisions) {
-		if !earlier.IsStarted() || earlier.Epoch >= revision.Epoch || t.isCollecting(earlier) && t.isCellOfDispatch(earlier) {
+		if !earlier.IsStarted() || earlier.Epoch >= revision.Epoch || t.isCollecting(earlier) && (t.isCellOfDispatch(earlier) || t.isOfferedResult(earlier)) {
 			continue
 		}
 		if earlier.Cell != previous.Cell && earlier.Grants.Partner != previous.Cell {

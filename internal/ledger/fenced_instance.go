@@ -56,8 +56,8 @@ func describeLastInstance(task *ledgerpb.Task) *ledgerpb.FencedInstance {
 	if fenced := GetFencedInstance(task); fenced != nil || !IsStarted(task) {
 		return fenced
 	}
-	partner := GetPartner(task)
-	return &ledgerpb.FencedInstance{Cell: task.Cell, Epoch: task.Epoch, Partner: partner, PartnerEpoch: GetGrantedEpoch(task, partner)}
+	partner, partnerEpoch := GetOtherInstance(task)
+	return &ledgerpb.FencedInstance{Cell: task.Cell, Epoch: task.Epoch, Partner: partner, PartnerEpoch: partnerEpoch}
 }
 
 // IsEpochOfLastInstance reports whether the last instance of task, which may be nil, or one under its grants, may have saved a version under epoch.

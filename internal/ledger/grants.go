@@ -32,6 +32,14 @@ func GetGrantedEpoch(task *ledgerpb.Task, cellName string) uint64 {
 // GetPartner returns the cell to which the job of task, which may be nil, may be handed off out of contact, or "".
 func GetPartner(task *ledgerpb.Task) string { return GetDispatch(task).GetPartner() }
 
+// GetOtherInstance returns the cell besides its own that may have the job or the result of task, which may be nil, and the epoch that it would have.
+func GetOtherInstance(task *ledgerpb.Task) (cellName string, epoch uint64) {
+	if dispatch := GetDispatch(task); dispatch.GetResultHolder() != "" {
+		return dispatch.ResultHolder, dispatch.ResultEpoch
+	}
+	return GetPartner(task), GetGrantedEpoch(task, GetPartner(task))
+}
+
 // IsAdoption reports whether task has the instance that old, which may be nil, grants to its cell.
 func IsAdoption(old, task *ledgerpb.Task) bool {
 	return IsStarted(task) && task.Epoch != 0 && task.Epoch == GetGrantedEpoch(old, task.Cell)

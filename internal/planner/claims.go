@@ -36,7 +36,12 @@ func (p *Planner) resolveDispatch(now int64, cellName string, report *ledgerpb.C
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_CONFLICT, "the partner %q of task %d has yet to report", old.Dispatch.Partner, old.Id)
 	}
 	if claim.HasResult && ledger.HasJobExited(old) && p.hasReported(now, old.Cell) && !ledger.IsQuarantined(p.state.Cell(old.Cell).Record) {
-		// An adoption would leave one of the two copies, and the task's cell may yet fail to deliver its own.
+		if old.Dispatch.ResultHolder == "" {
+			task := lifecycle.CopyTask(old)
+			dispatch := gaps.EditDispatch(task)
+			dispatch.ResultHolder, dispatch.ResultEpoch = cellName, claim.Epoch
+			_ = p.committer.CommitTasks(now, task)
+		}
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_CONFLICT, "cell %q is delivering the result of task %d", old.Cell, old.Id)
 	}
 	if isRelease && claim.ResumePoint == nil {
@@ -93,9 +98,12 @@ func (p *Planner) mayAdopt(now int64, task *ledgerpb.Task, cellName string, repo
 // adoptInstance gives task, a new record, the claimed instance. After a reset it keeps its reservation, and after a handoff it needs a new one.
 func (p *Planner) adoptInstance(now int64, task *ledgerpb.Task, cellName string, report *ledgerpb.ClaimReport) {
 	cause := lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_INSTANCE_RESTARTED}
-	isHandoff := cellName != task.Cell
+	isHandoff, dispatch := cellName != task.Cell, &ledgerpb.Dispatch{Epoch: report.Claim.Epoch, Start: task.Dispatch.Start}
+	if isHandoff && report.Claim.HasResult {
+		dispatch.ResultHolder, dispatch.ResultEpoch = task.Cell, task.Epoch
+	}
 	lifecycle.FenceInstance(now, task)
-	task.Epoch, task.Dispatch = report.Claim.Epoch, &ledgerpb.Dispatch{Epoch: report.Claim.Epoch, Start: task.Dispatch.Start}
+	task.Epoch, task.Dispatch = report.Claim.Epoch, dispatch
 	task.WorkDone = min(max(task.WorkDone, report.WorkDone), maxWork)
 	if task.WorkDone > 0 || isHandoff {
 		gaps.RecordStart(task, now, task.WorkDone/task.Spec.Power)

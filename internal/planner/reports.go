@@ -74,8 +74,10 @@ func (p *Planner) recordProgress(now int64, cellName string, report *ledgerpb.Pr
 // The report of a fenced instance is refused, but its task may collect the result under its next epoch.
 func (p *Planner) recordJobEnd(now int64, cellName string, report *ledgerpb.JobEndReport) *ledgerpb.Result {
 	p.liveness.CollectResult(now, cellName, report.Instance)
-	if task := p.state.Task(report.Instance.GetTaskId()); p.state.MayAdoptData(task) && ledger.MayCollect(task, cellName, report.Instance.Epoch) {
-		return commit.Refuse(ledgerpb.Refusal_REFUSAL_CONFLICT, "task %d collects no result until the restore is finished", task.Id)
+	// A restore, or the failure of the other cell with the result, may yet make the task collect this one.
+	if task := p.state.Task(report.Instance.GetTaskId()); p.state.MayAdoptData(task) && ledger.MayCollect(task, cellName, report.Instance.Epoch) ||
+		ledger.GetDispatch(task).GetResultHolder() == cellName {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_CONFLICT, "task %d may need the result of cell %q later", task.GetId(), cellName)
 	}
 	old, refusal := p.committer.FindInstance(cellName, report.Instance)
 	if refusal != nil || ledger.HasJobExited(old) {

@@ -31,6 +31,11 @@ func isCollecting(task *ledgerpb.Task) bool {
 	return task.GetStatus() == ledgerpb.Status_STATUS_STARTED && task.FencedInstance != nil
 }
 
+// isDeliveringOffer reports whether task has the instance with which a partner stores the result of an earlier one.
+func isDeliveringOffer(task *ledgerpb.Task) bool {
+	return task.Dispatch.GetResultHolder() != "" && task.Dispatch.ResultEpoch < task.Epoch
+}
+
 // checkCollection checks that a result comes only from the last instance that has run the job, or from its partner,
 // and that a reported one is given up only with its cell, its disk or its agent's process.
 func (l *ledgerChecker) checkCollection(old, task *ledgerpb.Task) {
@@ -38,7 +43,7 @@ func (l *ledgerChecker) checkCollection(old, task *ledgerpb.Task) {
 	if isCollecting(task) && task.Epoch != old.GetEpoch() {
 		c.counters["collecting instances"]++
 		for _, earlier := range slices.Backward(l.revisions[task.Id]) {
-			if earlier.Status != ledgerpb.Status_STATUS_STARTED || isCollecting(earlier) {
+			if earlier.Status != ledgerpb.Status_STATUS_STARTED || isCollecting(earlier) || isDeliveringOffer(earlier) {
 				continue
 			}
 			expectedEpoch := earlier.Epoch

@@ -41,8 +41,11 @@ type Dispatch struct {
 	AwaitsPartner bool `protobuf:"varint,620,opt,name=awaits_partner,json=awaitsPartner,proto3" json:"awaits_partner,omitempty"`
 	// If nonzero, no handoff may begin. The ledger names partner until the task's cell has acknowledged a schedule from after this time.
 	PartnerRevokedAt int64 `protobuf:"varint,621,opt,name=partner_revoked_at,json=partnerRevokedAt,proto3" json:"partner_revoked_at,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The other cell with the job's result, once the partner has claimed that, and the epoch under which it has it. It keeps the result until the task has finished.
+	ResultHolder  string `protobuf:"bytes,622,opt,name=result_holder,json=resultHolder,proto3" json:"result_holder,omitempty"`
+	ResultEpoch   uint64 `protobuf:"varint,623,opt,name=result_epoch,json=resultEpoch,proto3" json:"result_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Dispatch) Reset() {
@@ -124,6 +127,20 @@ func (x *Dispatch) GetPartnerRevokedAt() int64 {
 	return 0
 }
 
+func (x *Dispatch) GetResultHolder() string {
+	if x != nil {
+		return x.ResultHolder
+	}
+	return ""
+}
+
+func (x *Dispatch) GetResultEpoch() uint64 {
+	if x != nil {
+		return x.ResultEpoch
+	}
+	return 0
+}
+
 // Producer is the instance of a dependency.
 type Producer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -181,7 +198,7 @@ var File_ledger_ledgerpb_dispatch_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_dispatch_proto_rawDesc = "" +
 	"\n" +
-	"\x1eledger/ledgerpb/dispatch.proto\x12\fumbra.ledger\"\xfe\x01\n" +
+	"\x1eledger/ledgerpb/dispatch.proto\x12\fumbra.ledger\"\xc8\x02\n" +
 	"\bDispatch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x1f\n" +
@@ -190,7 +207,9 @@ const file_ledger_ledgerpb_dispatch_proto_rawDesc = "" +
 	"\apartner\x18\x04 \x01(\tR\apartner\x124\n" +
 	"\tproducers\x18\x05 \x03(\v2\x16.umbra.ledger.ProducerR\tproducers\x12&\n" +
 	"\x0eawaits_partner\x18\xec\x04 \x01(\bR\rawaitsPartner\x12-\n" +
-	"\x12partner_revoked_at\x18\xed\x04 \x01(\x03R\x10partnerRevokedAt\"9\n" +
+	"\x12partner_revoked_at\x18\xed\x04 \x01(\x03R\x10partnerRevokedAt\x12$\n" +
+	"\rresult_holder\x18\xee\x04 \x01(\tR\fresultHolder\x12\"\n" +
+	"\fresult_epoch\x18\xef\x04 \x01(\x04R\vresultEpoch\"9\n" +
 	"\bProducer\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epochB:Z8github.com/kobalt-orbital/umbra/internal/ledger/ledgerpbb\x06proto3"

@@ -48,6 +48,22 @@ func (m *Dispatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ResultEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResultEpoch))
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0xf8
+	}
+	if len(m.ResultHolder) > 0 {
+		i -= len(m.ResultHolder)
+		copy(dAtA[i:], m.ResultHolder)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ResultHolder)))
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.PartnerRevokedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartnerRevokedAt))
 		i--
@@ -177,6 +193,13 @@ func (m *Dispatch) SizeVT() (n int) {
 	}
 	if m.PartnerRevokedAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PartnerRevokedAt))
+	}
+	l = len(m.ResultHolder)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ResultEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ResultEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -385,6 +408,57 @@ func (m *Dispatch) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PartnerRevokedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 622:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResultHolder", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ResultHolder = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 623:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResultEpoch", wireType)
+			}
+			m.ResultEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResultEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

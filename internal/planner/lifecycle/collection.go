@@ -13,8 +13,7 @@ func DescribeFence(now int64, task *ledgerpb.Task) *ledgerpb.FencedInstance {
 		fenced = ledger.CopyMessage(fenced)
 	case ledger.IsStarted(task):
 		fenced = &ledgerpb.FencedInstance{Cell: task.Cell, Epoch: task.Epoch, StoppedAt: now, HasExited: ledger.HasJobExited(task)}
-		fenced.Partner = ledger.GetPartner(task)
-		fenced.PartnerEpoch = ledger.GetGrantedEpoch(task, fenced.Partner)
+		fenced.Partner, fenced.PartnerEpoch = ledger.GetOtherInstance(task)
 		// A suspended program keeps a little CPU time, so it can still exit, as at the end of a sleep.
 		if !ledger.IsAccepting(task.Decision.GetOutcome()) && task.Spec.Exec == nil {
 			fenced.StoppedAt = min(now, max(task.Decision.GetDecidedAt(), GetReservationEnd(task)))

@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
@@ -23,6 +24,9 @@ func (m *Monitor) CompleteTransaction(transaction *ledgerpb.Transaction) {
 		}
 	}
 	for _, task := range transaction.Tasks {
+		if task.Dispatch.GetResultHolder() != "" && m.collectFromHolder(now, task) {
+			continue
+		}
 		if task.Epoch == 0 || task.Status != ledgerpb.Status_STATUS_REJECTED && (task.FencedInstance == nil || task.Status != ledgerpb.Status_STATUS_PENDING) {
 			continue
 		}
@@ -41,6 +45,23 @@ func (m *Monitor) CompleteTransaction(transaction *ledgerpb.Transaction) {
 	}
 }
 
+// collectFromHolder has task, a new record, collect its result from Dispatch.ResultHolder, if it has lost the instance that was to deliver that.
+func (m *Monitor) collectFromHolder(now int64, task *ledgerpb.Task) bool {
+	old := m.state.Task(task.Id)
+	holder := ledger.GetDispatch(old).GetResultHolder()
+	isFenced := task.Epoch > old.GetEpoch() && !ledger.IsAdoption(old, task) && !ledger.IsCollecting(task)
+	if holder == "" || !isFenced || ledger.IsFinished(task) && task.Status != ledgerpb.Status_STATUS_REJECTED {
+		return false
+	}
+	fenced := ledger.ViewFenceFrom(lifecycle.DescribeFence(now, old), holder)
+	if fenced.HasExited = true; !m.canCollect(task, fenced) || !m.HasReported(now, holder) {
+		return false
+	}
+	task.Status, task.Decision, task.FinishedAt = old.Status, old.Decision, 0
+	startCollection(now, task, fenced, umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET)
+	return true
+}
+
 // describeFence returns the record for the epoch that follows the one in the ledger, or nil. task is a new record.
 // That of a dispatch names its partner, unless the job's cell has reported that it has not handed the job off.
 func (m *Monitor) describeFence(now int64, task *ledgerpb.Task) *ledgerpb.FencedInstance {
@@ -52,7 +73,7 @@ func (m *Monitor) describeFence(now int64, task *ledgerpb.Task) *ledgerpb.Fenced
 	if ledger.GetDispatch(old) == nil || ledger.IsCollecting(old) {
 		return fenced
 	}
-	if m.state.Cell(fenced.Partner) == nil || lifecycle.IsConnected(m.state, old.Cell) && m.HasReported(now, old.Cell) {
+	if m.state.Cell(fenced.Partner) == nil || lifecycle.IsConnected(m.state, old.Cell) && m.HasReported(now, old.Cell) && old.Dispatch.ResultHolder == "" {
 		fenced.Partner, fenced.PartnerEpoch = "", 0
 	}
 	for _, name := range ledger.ListFencedCells(fenced) {
@@ -66,11 +87,11 @@ func (m *Monitor) describeFence(now int64, task *ledgerpb.Task) *ledgerpb.Fenced
 	return fenced
 }
 
-// MayReturnWork reports whether the named cell may have a point or a result of the task's fenced instance that it has not reported. task may be nil.
+// MayReturnWork reports whether the named cell may have a point or a result of a fenced instance that the task can still take. task may be nil.
 func (m *Monitor) MayReturnWork(now int64, task *ledgerpb.Task, cellName string) bool {
 	fenced := ledger.ViewFenceFrom(ledger.GetFencedInstance(task), cellName)
 	if fenced == nil {
-		return false
+		return ledger.GetDispatch(task).GetResultHolder() == cellName
 	}
 	cell := m.state.Cell(cellName)
 	return cell != nil && !m.HasReported(now, cellName) && !isGone(cell.Record) && (m.isLinkSuspected(now, cell) || m.mayBeInReset(now, cell, fenced))

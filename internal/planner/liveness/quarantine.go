@@ -276,8 +276,12 @@ func (m *Monitor) checkQuarantine(now int64, cell *ledger.Cell) {
 // abandonBlockedJob requeues a task that cannot commit on its quarantined cell, but never on the delayed report of a silent one.
 func (m *Monitor) abandonBlockedJob(now int64, task *ledgerpb.Task, cell *ledgerpb.Cell) {
 	isDue := m.hasAwaitedRecovery(now, task, cell.Quarantine) && (!ledger.HasJobExited(task) || m.mustAbandonResult(now, task, cell))
-	if isDue && lifecycle.IsConnected(m.state, task.Cell) {
-		_ = m.committer.CommitTasks(now, m.placer.Requeue(now, task, umbrav1.ReasonCode_REASON_CODE_CELL_LOST))
+	if !isDue || !lifecycle.IsConnected(m.state, task.Cell) {
+		return
+	}
+	// A placement ignores the margin of a rejection.
+	if requeued := m.placer.Requeue(now, task, umbrav1.ReasonCode_REASON_CODE_CELL_LOST); !ledger.IsFinished(requeued) || !ledger.HasJobExited(task) {
+		_ = m.committer.CommitTasks(now, requeued)
 	}
 }
 
