@@ -62,7 +62,7 @@ func (t *taskChecker) checkPartnerStart(start *JobEvent) {
 // checkUnadoptedStart is checkStart for a granted epoch that the ledger has not adopted. Its cell may resume
 // from any version of the dispatched instance, but from none before the checkpoint that came with the grant.
 func (t *taskChecker) checkUnadoptedStart(grantor *Revision, start *JobEvent) {
-	sinceGrant := Interval{grantor.Time, start.Time}
+	sinceGrant := Interval{grantor.Time, start.Time + GracePeriod}
 	first := findFirst(t.Events, func(event *JobEvent) bool { return event.Kind == JobStarted && event.Epoch == start.Epoch })
 	if first != start && !t.run.mayHaveLostData(start.Cell, sinceGrant) {
 		t.report(RuleUnissuedInstance, start.Time, "a second instance started under epoch %d", start.Epoch)
