@@ -27,17 +27,24 @@ func (p *Planner) completeStop(now int64, cellName string, report *ledgerpb.Stop
 	return p.committer.CommitResult(p.committer.NewTransaction(now, task), commit.EmptyResult)
 }
 
+// gapReportDelay is the milliseconds allowed from a planned contact to the reports of its cells.
+const gapReportDelay = 1_000
+
 // retryStoppedTask fences old, which has a pending stop, if its cell is unreachable and it can restart on another.
 // The delay of the next attempt grows with the age of the stop, and halves toward the latest restart.
+// In a planned gap the job may have saved or finished, so the task first awaits a contact within half of its slack.
 func (p *Planner) retryStoppedTask(now int64, w *waiter, old *ledgerpb.Task) {
 	task := lifecycle.CopyTask(old)
 	lifecycle.EvictFromCell(now, task)
 	p.trimExtension(task)
+	record := p.state.Cell(old.Cell).Record
 	switch slack := lifecycle.ComputeExpiry(task) - now; {
 	case slack <= 0:
 		p.setRetry(w, Never)
 	case lifecycle.IsConnected(p.state, old.Cell):
 		p.setRetry(w, now+minRetryDelay)
+	case record.IsSilentSinceGap && max(0, record.NextContactAt-now)+gapReportDelay < slack/2:
+		p.setRetry(w, max(now, record.NextContactAt)+gapReportDelay)
 	default:
 		p.setRetry(w, now+max(minRetryDelay, min(now-old.WorkTime, slack)/2))
 		if lifecycle.DecideTask(now, task, preemption.GetClaim(old).Report); p.nominateTask(now, task, w.owner).cell != nil {

@@ -44,7 +44,9 @@ func (c *Cell) restoreJobRecords(records []*ledgerpb.ExitReport) {
 		if record.Point == nil {
 			j.restoreExit(record)
 		}
-		if point := cmp.Or(record.Point, record.LastPoint); point.GetCheckpoint() != nil {
+		// A forgotten record can outlast the object of its point, which a restored ledger would take for the newest.
+		point := cmp.Or(record.Point, record.LastPoint)
+		if point.GetCheckpoint() != nil && (!ledger.HasData(point.Checkpoint.Content) || c.findObject(j.id) != nil) {
 			j.savedPoint = point
 		}
 		if record.Claim != nil {

@@ -148,3 +148,14 @@ func TestEvictionAtContactReportsTheLastPoint(t *testing.T) {
 		t.Errorf("records = %v after the fence, expected none", h.savedExits)
 	}
 }
+
+func TestPointOfADeletedObjectIsNotReported(t *testing.T) {
+	h, _, _ := startGrantedJob(t)
+	h.saveLocalPoint(1)
+
+	restarted := newDisconnectedHarness(t, core.Config{Exits: []*pb.ExitReport{h.savedExits[1]}})
+
+	if points := restarted.cell.ListSavedPoints(); len(points) > 0 {
+		t.Errorf("points = %v, expected none", points)
+	}
+}

@@ -58,7 +58,7 @@ func TestLocalPointIsAnsweredOutOfContactAndSurvivesARestart(t *testing.T) {
 		}
 	}
 
-	restarted := newDisconnectedHarness(t, core.Config{Exits: []*pb.ExitReport{h.savedExits[task.Id]}}).cell
+	restarted := newDisconnectedHarness(t, core.Config{StoredObjects: []uint64{task.Id}, Exits: []*pb.ExitReport{h.savedExits[task.Id]}}).cell
 	if points := restarted.ListSavedPoints(); len(points) != 1 || points[0].Checkpoint.Content.Sequence != 2 || len(restarted.ListRetained()) != 0 {
 		t.Errorf("points = %v, retained = %v, expected only the point of sequence 2", points, restarted.ListRetained())
 	}

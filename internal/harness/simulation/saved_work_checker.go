@@ -12,12 +12,8 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
-const (
-	// restartDuration is the milliseconds from a cell's return to the start of a job from its point.
-	restartDuration = 1_000
-	// resetWaitTolerance covers the milliseconds by which the planner's estimate of a run time may differ.
-	resetWaitTolerance = 100
-)
+// restartDuration is the milliseconds from a cell's return to the start of a job from its work.
+const restartDuration = 1_000
 
 // savedWorkChecker knows each success and each point that a cell has made durable, whether or not the ledger learns of it.
 // It checks that the ledger discards none of them that no fault has destroyed, and whose cell is connected or returns.
@@ -136,6 +132,10 @@ func (l *ledgerChecker) checkSavedWork() {
 		if agent := l.cells[work.cell.name].GetAgent(); work.isDestroyed() || agent.GetAddress() != work.cell.name {
 			return true
 		}
+		if l.hasOtherHolder(work) {
+			l.cluster.counters["saved work checked: point"]++
+			return true
+		}
 		ends := l.savedWork.instanceEnds[work.record.Instance.TaskId]
 		index := slices.IndexFunc(ends, work.isEndedBy)
 		if index < 0 {
@@ -151,6 +151,12 @@ func (l *ledgerChecker) checkSavedWork() {
 		l.reportDiscard(work, ends[index])
 		return true
 	})
+}
+
+// hasOtherHolder reports whether the work is a recorded point that the ledger has moved off its cell, as in a drain.
+func (l *ledgerChecker) hasOtherHolder(work *savedWork) bool {
+	holders := ledger.FindPoint(l.liveTasks[work.record.Instance.TaskId], work.point.GetContent()).GetHolders()
+	return len(holders) > 0 && !slices.Contains(holders, work.cell.name)
 }
 
 // isSynchronized reports whether the cell's agent has a session with a schedule.
@@ -190,10 +196,19 @@ func (l *ledgerChecker) isDiscarded(work *savedWork, end *instanceEnd) bool {
 	return isLive(task)
 }
 
+// hasInstance reports whether the ledger's history has the dispatch of the work's instance. Only a restore can lose it.
+func (l *ledgerChecker) hasInstance(work *savedWork) bool {
+	return slices.ContainsFunc(l.revisions[work.record.Instance.TaskId], func(task *ledgerpb.Task) bool {
+		return ledger.IsStarted(task) && task.Epoch == work.dispatchedEpoch
+	})
+}
+
 // mayRecompute reports whether end need not have waited for the work any longer. A result is always worth more than a rejection.
 func (l *ledgerChecker) mayRecompute(work *savedWork, end *instanceEnd) bool {
 	record := end.cells[work.cell.name]
 	switch {
+	case work.version == nil && !l.hasInstance(work):
+		return true // A backup lacks the instance, and no inventory lists a result without data.
 	case work.point == nil && !isLive(end.task):
 		return !record.IsSilentSinceGap && work.record.ExitedAt > end.ledgerTime
 	case record.Quarantine != nil, !record.IsSilentSinceGap && work.savedAt > end.committedAt:
@@ -203,7 +218,7 @@ func (l *ledgerChecker) mayRecompute(work *savedWork, end *instanceEnd) bool {
 	}
 	// Nothing tells the ledger of unreported work on a cell that has fallen silent outside a gap.
 	isRecorded := work.point != nil && ledger.CompareVersions(work.point.Content, ledger.GetLastVersion(end.task)) == 0
-	return !record.IsSilentSinceGap && !isRecorded || end.ledgerTime+resetWaitTolerance >= end.fencedAt+computePromisedWait(work, end)
+	return !record.IsSilentSinceGap && !isRecorded || l.time+restartDuration >= end.fencedAt+computePromisedWait(work, end)
 }
 
 // computePromisedWait returns for how long a task awaits a silent cell that may have saved work; see docs/checkpoints.md.
