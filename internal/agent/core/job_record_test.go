@@ -54,8 +54,8 @@ func TestExitOutOfContactKeepsTheLastPoint(t *testing.T) {
 }
 
 func TestFailureUnderAClaimKeepsItsPointThroughARestart(t *testing.T) {
-	h, task, schedule := startGrantedJob(t)
-	h = newDisconnectedHarness(t, core.Config{Schedule: schedule})
+	_, task, schedule := startGrantedJob(t)
+	h := newDisconnectedHarness(t, core.Config{Schedule: schedule})
 	h.complete(core.OperationSync, core.Result{})
 	h.complete(core.OperationStart, core.Result{})
 	h.saveLocalPoint(2)
