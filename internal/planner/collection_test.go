@@ -126,6 +126,8 @@ func TestAwaitedResultEndsInRejection(t *testing.T) {
 		"the cell returns with an empty disk": func(d *dataPlane, task *pb.Task) { d.register(task.Cell, 2, 2) },
 		"the cell is drained": func(d *dataPlane, task *pb.Task) {
 			d.execute(&pb.Command{Kind: &pb.Command_Drain{Drain: &pb.DrainCommand{Cell: task.Cell, Draining: true}}}, pb.Refusal_REFUSAL_NONE)
+			d.expectCollecting(task.Id)
+			d.advance(liveness.ResetTimeout)
 		},
 		"the platform returns without the cell": func(d *dataPlane, _ *pb.Task) {
 			delete(d.silent, "p0-c1")

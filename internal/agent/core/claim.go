@@ -43,10 +43,6 @@ func (c *Cell) HasClaim(taskID uint64) bool {
 
 func (c *Cell) setRecord(j *job, record *ledgerpb.Task) {
 	j.record = record
-	if j.claim == nil && ledger.GetDispatch(record).GetAwaitsPartner() && record.Cell == c.config.Name && (j.phase != phaseExited || j.epoch != record.Epoch) {
-		// An earlier process has lost the instance. The release needs no record, since the ledger has one.
-		j.claim = &claim{Claim: &ledgerpb.Claim{Dispatched: &ledgerpb.Instance{TaskId: j.id, Epoch: record.Epoch}}, isSaved: true}
-	}
 	c.deriveTask(j)
 }
 
@@ -85,6 +81,17 @@ func (c *Cell) chooseBaseSequence(j *job, content *ledgerpb.Content) uint64 {
 		return content.GetSequence()
 	}
 	return max(content.GetSequence(), uint64(max(0, c.getLedgerTime()-j.task.SubmittedAt)))
+}
+
+// releaseLostInstance answers Dispatch.AwaitsPartner with a release, unless the job has a claim or an exit of that epoch. It reports
+// whether it has. An earlier process may have started the epoch, so this one must not. The ledger's record makes the release durable.
+func (c *Cell) releaseLostInstance(j *job) bool {
+	if j.claim != nil || !c.isOwner(j) || !ledger.GetDispatch(j.task).GetAwaitsPartner() || j.phase == phaseExited && c.isCurrent(j) {
+		return false
+	}
+	j.claim = &claim{Claim: &ledgerpb.Claim{Dispatched: &ledgerpb.Instance{TaskId: j.id, Epoch: j.task.Epoch}}, isSaved: true}
+	c.advanceClaim(j)
+	return true
 }
 
 // advanceClaim takes the next step of the job's claim. It returns false if the job has nothing else to do until the claim is decided.

@@ -127,3 +127,17 @@ func TestResultOfAClaimOutlastsADuplicateAgent(t *testing.T) {
 		t.Errorf("report = %v, expected the claim of a job that has ended", report)
 	}
 }
+
+func TestObsoleteClaimDoesNotLetALostEpochStartAgain(t *testing.T) {
+	h, _, object := resumeAfterReset(t)
+	task := newTask(1, 100*watt, hour)
+	task.Epoch, task.Dispatch = 4, &pb.Dispatch{Epoch: 4, ResetEpoch: 5, Partner: "a", AwaitsPartner: true}
+
+	h.connect(task, object)
+	h.complete(core.OperationStop, core.Result{})
+
+	h.expectNoOperation(core.OperationStart)
+	if report := takeReport(h, (*pb.Report).GetClaim); report.Claim.Dispatched.Epoch != 4 || report.Claim.Epoch != 0 {
+		t.Errorf("report = %v, expected the release of epoch 4", report)
+	}
+}

@@ -190,6 +190,9 @@ func (c *Cell) advanceJob(j *job) {
 	if j.claim != nil && !c.advanceClaim(j) || c.stored.isRestored && j.claim == nil && (j.phase != phaseExited || !c.isCurrent(j)) {
 		return
 	}
+	if c.releaseLostInstance(j) {
+		return
+	}
 	if c.keepsResult(j) {
 		c.advanceKeptResult(j)
 	}

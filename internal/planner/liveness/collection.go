@@ -139,7 +139,7 @@ func (m *Monitor) mayReturnResult(now int64, task *ledgerpb.Task, fenced *ledger
 	cell := m.state.Cell(fenced.Cell)
 	record := cell.Record
 	switch {
-	case isGone(record) || now >= task.Spec.Deadline+ResultTimeout:
+	case isGone(record) && !m.mayBeInReset(now, cell, fenced) || now >= task.Spec.Deadline+ResultTimeout:
 		return false
 	case m.HasReported(now, cell.Name):
 		// The disk may have recovered in a gap, and its report follows the ContactReport.
