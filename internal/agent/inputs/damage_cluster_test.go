@@ -80,8 +80,10 @@ func TestJobCommitsNothingFromADamagedInput(t *testing.T) {
 	})
 	statusPath := c.waitForFile(t, source, "jobs", "ready\n")
 	require.Value(c.Operator.Fleet.DrainCell(t.Context(), &umbrav1.DrainCellRequest{Cell: source}))
+	require.WaitUntil(t, "the staging has created the mount point, which follows the fetch", func() bool {
+		return len(require.Value(filepath.Glob(filepath.Join(c.FindProcess(target).DataDirectory, "cells", target, "inputs", "*", "staged")))) > 0
+	})
 	inputPath := c.waitForFile(t, target, "inputs", "staged")
-	require.WaitUntil(t, "the fetch has set the file's final time", func() bool { return time.Since(require.Value(os.Stat(inputPath)).ModTime()) > time.Hour })
 	require.NoError(t, errors.Join(os.WriteFile(inputPath, []byte("damaged"), 0o644), os.WriteFile(filepath.Join(filepath.Dir(statusPath), "proceed"), nil, 0o644)))
 	requireIntactOutput("staged")
 	if task := c.finishTask(t, "staged", "staged"); task.Epoch != 2 {

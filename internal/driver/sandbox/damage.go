@@ -3,9 +3,14 @@ package sandbox
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
+
+// maxPauseStorageCheckCost bounds the CPU time of a measurement of the state that every pause repeats. A job with more files is measured
+// only if the disk's counters suggest an excess. They can miss one, but that makes no write fail, and the next periodic check finds it.
+const maxPauseStorageCheckCost = 20 * time.Millisecond
 
 // hostMemoryExit is that of a job of which the kernel has killed a process, because the host or an ancestor cgroup lacked memory.
 var hostMemoryExit = Exit{Code: killedCode, Failure: "the host ran out of memory, and its kernel killed the job", IsHostFault: true}
@@ -26,8 +31,8 @@ func (j *job) findDamage(commandExit *Exit) *Exit {
 		return exit
 	}
 	exit := j.checkMemory()
-	// A measurement visits every file, which would lengthen each pause.
-	if exit == nil && j.storage.mayHaveExceeded(j.setup.StorageBytes, j.storage.measureFreeSpace()) {
+	isCheap := time.Duration(j.storageCheckCost.Load()) <= maxPauseStorageCheckCost
+	if exit == nil && (isCheap || j.storage.mayHaveExceeded(j.setup.StorageBytes, j.storage.measureFreeSpace())) {
 		exit = j.checkStorage()
 	}
 	if exit == nil {

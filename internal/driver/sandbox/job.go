@@ -9,6 +9,7 @@ import (
 	"math"
 	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -76,6 +77,8 @@ type job struct {
 	memory   memoryMeter
 	storage  storageMeter
 	fullDisk fullDiskDetector
+	// storageCheckCost is the time.Duration of CPU time that the last periodic check of the storage took.
+	storageCheckCost atomic.Int64
 
 	directive directive
 	// commandPID is 0 until the command, or the engine's launcher, starts.

@@ -50,6 +50,7 @@ func (j *job) startMonitors() {
 		sleepUntilTick(memoryInterval)
 	})
 	go j.monitorLimit(storageSignal, j.checkStorage, func(cost time.Duration) {
+		j.storageCheckCost.Store(int64(cost))
 		mayHaveExceeded := func(freeBytes int64) bool { return j.storage.mayHaveExceeded(j.setup.StorageBytes, freeBytes) }
 		waitForStorageCheck(cost, j.supervisor.countJobs(), j.storage.measureFreeSpace, mayHaveExceeded)
 	})
