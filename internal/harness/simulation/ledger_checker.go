@@ -63,6 +63,9 @@ type ledgerChecker struct {
 	returnedHistory *ledgerpb.InventoryReport
 	// lostEnds has the request IDs that had finished before a restore.
 	lostEnds map[string]bool
+	// lostObjects is objects before that restore, and lostEpochs has the result of listEpochsOfLastInstance then, by task id.
+	lostObjects map[uint64]*ledgerpb.Object
+	lostEpochs  map[uint64][]uint64
 	// contention is nil except in the contention workload.
 	contention *contentionChecker
 	// evictedForWindow holds the previous records of the instances that the last transaction evicted for an earlier reservation.
@@ -456,8 +459,7 @@ func (l *ledgerChecker) recordCopy(id uint64, content *ledgerpb.Content, cell st
 func (l *ledgerChecker) recordDeletion(id uint64, content *ledgerpb.Content, cell string) {
 	key, object := getVersionKey(id, content), l.objects[id]
 	l.holders[key] = slices.DeleteFunc(l.holders[key], func(holder string) bool { return holder == cell })
-	// A cell that has yet to learn of a restore deletes what an acknowledgement of the lost history has replaced.
-	if ledger.CompareVersions(content, l.lostRecords[id].GetCheckpoint().GetContent()) < 0 {
+	if l.isReleasedByLostHistory(id, content, cell) {
 		return
 	}
 	if slices.ContainsFunc(object.GetReplicas(), func(replica *ledgerpb.Replica) bool {

@@ -22,6 +22,13 @@ func (l *ledgerChecker) checkAdoption(old, task *ledgerpb.Task) {
 	}
 }
 
+// isReleasedByLostHistory reports whether the shard is reconciling, and the cell deletes its copy of content on the word of the
+// lost history: an acknowledgement there has replaced it, or the cell is no replica there and has yet to learn of the restore.
+func (l *ledgerChecker) isReleasedByLostHistory(id uint64, content *ledgerpb.Content, cell string) bool {
+	isUnaware := l.isReconciling() && l.cells[cell].GetLiveness() != ledgerpb.Liveness_LIVENESS_CONNECTED
+	return ledger.CompareVersions(content, l.lostRecords[id].GetCheckpoint().GetContent()) < 0 || isUnaware && ledger.FindReplica(l.lostObjects[id], cell) == nil
+}
+
 // recordInventory notes the changes of the lost history that report, which may be nil, returns.
 func (l *ledgerChecker) recordInventory(report *ledgerpb.InventoryReport) {
 	if history := l.returnedHistory; report != nil && l.isReconciling() {
@@ -59,7 +66,8 @@ func (l *ledgerChecker) checkRestoreEnd(transaction *ledgerpb.Transaction) {
 // checkRestoredOutcome checks that task has ended as lost did, if that left a result or a cell has returned its cancellation.
 func (l *ledgerChecker) checkRestoredOutcome(lost, task *ledgerpb.Task) {
 	revisions := l.lostRevisions[lost.Id]
-	hasResult := !isLive(lost) && lost.ExitCode != nil && ledger.HasData(lost.Checkpoint.GetContent()) && len(revisions) > 1 && ledger.IsNewCheckpoint(revisions[len(revisions)-2], lost)
+	hasExited := lost.Status == ledgerpb.Status_STATUS_SUCCEEDED || lost.Status == ledgerpb.Status_STATUS_FAILED
+	hasResult := hasExited && lost.ExitCode != nil && ledger.HasData(lost.Checkpoint.GetContent()) && len(revisions) > 1 && ledger.IsNewCheckpoint(revisions[len(revisions)-2], lost)
 	hasNotice := lost.Status == ledgerpb.Status_STATUS_CANCELLED && slices.ContainsFunc(l.returnedHistory.GetNotices(), func(notice *ledgerpb.TaskNotice) bool {
 		return notice.TaskId == lost.Id && notice.Amendment == nil
 	})
