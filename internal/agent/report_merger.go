@@ -1,11 +1,16 @@
 package agent
 
 import (
+	"slices"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
+
+// maxSlowCopyReports bounds a cell's unanswered reports of slow copies. Behind a slow link it may have hundreds of results that each send one.
+const maxSlowCopyReports = 16
 
 // reportSubject identifies the reports that a cell repeats about one task until its schedule shows their effect.
 type reportSubject struct {
@@ -18,7 +23,7 @@ type reportID struct {
 	number uint64
 }
 
-// unansweredReport is the last report of a subject that has been sent.
+// unansweredReport is the last distinct report of a subject.
 type unansweredReport struct {
 	subject reportSubject
 	report  *ledgerpb.Report
@@ -33,6 +38,8 @@ type unansweredReport struct {
 type reportMerger struct {
 	bySubject map[reportSubject]*unansweredReport
 	byID      map[reportID]*unansweredReport
+	// slowCopies holds, by cell, the unanswered reports of slow copies in order. Only the first maxSlowCopyReports have been sent.
+	slowCopies map[string][]*agentpb.NumberedReport
 }
 
 // getReportSubject returns false for a kind of report that is not repeated for each task.
@@ -79,14 +86,23 @@ func (m *reportMerger) addReport(numbered *agentpb.NumberedReport) bool {
 		return false
 	case m.byID == nil:
 		m.bySubject, m.byID = map[reportSubject]*unansweredReport{}, map[reportID]*unansweredReport{}
+		m.slowCopies = map[string][]*agentpb.NumberedReport{}
 	}
 	added := &unansweredReport{subject: subject, report: numbered.Report, lastNumber: numbered.Number}
 	m.bySubject[subject], m.byID[reportID{subject.cell, numbered.Number}] = added, added
-	return true
+	if !isSlowCopy(numbered.Report) {
+		return true
+	}
+	m.slowCopies[subject.cell] = append(m.slowCopies[subject.cell], numbered)
+	return len(m.slowCopies[subject.cell]) <= maxSlowCopyReports
 }
 
-// recordResult gives result the number that its cell awaits. It returns the report that has waited for result, or nil.
-func (m *reportMerger) recordResult(result *agentpb.ReportResult) (successor *agentpb.NumberedReport) {
+func isSlowCopy(report *ledgerpb.Report) bool {
+	return report.GetReplicaFailure() != nil && report.GetReplicaFailure().FailedCell == ""
+}
+
+// recordResult gives result the number that its cell awaits. It returns a report that must be sent now, or nil.
+func (m *reportMerger) recordResult(result *agentpb.ReportResult) *agentpb.NumberedReport {
 	id := reportID{result.Cell, result.Number}
 	answered := m.byID[id]
 	if answered == nil {
@@ -97,17 +113,21 @@ func (m *reportMerger) recordResult(result *agentpb.ReportResult) (successor *ag
 		delete(m.bySubject, answered.subject)
 	}
 	result.Number = answered.lastNumber
-	return answered.successor
+	if isSlowCopy(answered.report) {
+		reports := slices.DeleteFunc(m.slowCopies[id.cell], func(other *agentpb.NumberedReport) bool { return other.Number == id.number })
+		if m.slowCopies[id.cell] = reports; len(reports) >= maxSlowCopyReports {
+			return reports[maxSlowCopyReports-1]
+		}
+	} else if answered.successor != nil && m.addReport(answered.successor) {
+		return answered.successor
+	}
+	return nil
 }
 
 func (s *session) queueReport(number uint64, report *ledgerpb.Report) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.queueReportLocked(&agentpb.NumberedReport{Number: number, Report: report})
-}
-
-func (s *session) queueReportLocked(numbered *agentpb.NumberedReport) {
-	if s.merger.addReport(numbered) {
+	if numbered := (&agentpb.NumberedReport{Number: number, Report: report}); s.merger.addReport(numbered) {
 		s.reports = append(s.reports, numbered)
 		s.queued.Notify()
 	}
@@ -118,8 +138,9 @@ func (s *session) recordResults(results []*agentpb.ReportResult) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, result := range results {
-		if successor := s.merger.recordResult(result); successor != nil {
-			s.queueReportLocked(successor)
+		if next := s.merger.recordResult(result); next != nil {
+			s.reports = append(s.reports, next)
+			s.queued.Notify()
 		}
 	}
 }

@@ -54,3 +54,25 @@ func TestNewestProgressFollowsTheResultOfTheLast(t *testing.T) {
 	s.recordResults([]*agentpb.ReportResult{{Cell: "a", Number: 4}})
 	expectQueuedReports(t, s)
 }
+
+func TestReportsOfSlowCopiesWaitBeyondTheLimitOfTheirCell(t *testing.T) {
+	s := &session{queued: wait.NewSignal()}
+	reportCopy := func(cell string, number, objectID uint64, failedCell string) {
+		s.queueReport(number, &pb.Report{Cell: cell, Kind: &pb.Report_ReplicaFailure{ReplicaFailure: &pb.ReplicaFailureReport{ObjectId: objectID, FailedCell: failedCell}}})
+	}
+	for number := range uint64(maxSlowCopyReports) {
+		reportCopy("a", number, number, "")
+	}
+	s.reports = nil
+	reportCopy("a", 100, 100, "")
+	reportCopy("a", 101, 101, "")
+	reportCopy("a", 102, 100, "")
+	reportCopy("a", 103, 100, "c")
+	reportCopy("b", 104, 100, "")
+	expectQueuedReports(t, s, 103, 104)
+
+	s.recordResults([]*agentpb.ReportResult{{Cell: "a", Number: 103}, {Cell: "a", Number: 5}})
+	expectQueuedReports(t, s, 100)
+	s.recordResults([]*agentpb.ReportResult{{Cell: "a", Number: 100}, {Cell: "a", Number: 0}})
+	expectQueuedReports(t, s, 101)
+}

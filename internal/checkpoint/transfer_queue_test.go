@@ -271,7 +271,8 @@ func TestProbeAllowsForTheDelayOfTheLink(t *testing.T) {
 			})
 		}
 		// Only the first slow step surprises the prober.
-		if !probe("neighbor") || !probe("neighbor") || isSilent.Load() || silenceCount.Load() != 1 {
+		isFirstAnswered, isSecondAnswered := probe("neighbor"), probe("neighbor")
+		if !isFirstAnswered || !isSecondAnswered || isSilent.Load() || silenceCount.Load() != 1 {
 			t.Errorf("the neighbor is silent = %v, and was %d times, expected false and once", isSilent.Load(), silenceCount.Load())
 		}
 		if probe("frozen") || !isSilent.Load() {
