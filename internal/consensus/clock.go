@@ -47,6 +47,10 @@ type clockMonitor struct {
 	// any replica with that step saw a voter's wall clock, or most witnesses, agree with trusted time.
 	heldUntil time.Duration
 	witnesses clockWitnesses
+	// support is the recent readings of witnesses that showed trusted time, less those that did not. It is frozen during a step.
+	support int32
+	// lastStep is the result of LastClockStep. Its value is immutable.
+	lastStep *ClockStep
 	// A majority's wall clocks have agreed with this one from agreedSince to agreedAt, with no gap over peerTimeout.
 	agreedSince, agreedAt time.Duration
 	// isConfirmed says that a majority has agreed with origin and none has disagreed since.
@@ -84,12 +88,16 @@ func (c *clockMonitor) recordAgreement(now Instant) {
 	c.agreedAt = now.Monotonic
 }
 
+// isReturn reports whether the wall clock has undone the last step, which was therefore an error.
+func (c *clockMonitor) isReturn(now Instant) bool {
+	return time.Duration(now.getWallOrigin()-c.previousOrigin).Abs() <= maxClockOffset
+}
+
 // isStepRecent reports whether the present step may still be an error that is about to be corrected.
 func (c *clockMonitor) isStepRecent(now Instant, isUnanimous bool) bool {
-	isReturn := time.Duration(now.getWallOrigin()-c.previousOrigin).Abs() <= maxClockOffset
 	mayBeContradicted := c.step > 0 && (c.measureHold(now) > 0 || !isUnanimous && now.Monotonic-c.agreedSince < resampleDelay)
 	age := now.Monotonic - c.steppedAt
-	return c.step != 0 && !isReturn && age < c.step.Abs() && (age < maxStepDelay || mayBeContradicted)
+	return c.step != 0 && !c.isReturn(now) && age < c.step.Abs() && (age < maxStepDelay || mayBeContradicted)
 }
 
 // clockSample bounds a peer's origin; the bounds differ by the round trip.
@@ -137,6 +145,7 @@ func (n *Node) checkClock(now Instant) {
 	}
 	clock.step = step
 	clock.countWitnesses(now)
+	n.adoptLeaderSupport()
 	voters := n.newestMembership.GetVoters()
 	// steppedCount is the part of agreeingCount whose trusted time has not followed the wall clock either.
 	// If that is a minority, it is this replica's monotonic clock that is wrong, as after a suspension of its host.
@@ -201,7 +210,14 @@ func (n *Node) checkClock(now Instant) {
 		// The next samples of the disagreeing peers may show the same step.
 	case agreeingCount >= majority:
 		if step != 0 {
-			clock.previousOrigin, clock.step = clock.origin, 0
+			clock.lastStep = nil
+			if !clock.isReturn(now) {
+				clock.lastStep = &ClockStep{
+					OldTime: computeTime(clock.origin, now), NewTime: computeTime(origin, now),
+					WasOldTimeWitnessed: clock.support > 0 && step.Abs() > 2*witnessTolerance,
+				}
+			}
+			clock.previousOrigin, clock.step, clock.support = clock.origin, 0, 0
 			n.logger.Warn("trusted time follows a step of the majority's wall clocks", "step", step)
 		}
 		clock.origin = origin
@@ -226,6 +242,16 @@ func (n *Node) checkClock(now Instant) {
 // such a time, whatever the local wall clock does. It can step back by as much as the
 // majority's clocks do, and between leaders by up to a second.
 func (n *Node) Now() time.Time { return computeTime(n.clock.origin, n.config.Clock()) }
+
+// ClockStep is a discontinuity of [Node.Now], in either direction.
+type ClockStep struct {
+	OldTime, NewTime time.Time
+	// WasOldTimeWitnessed says that most witnesses showed the old time until the step. Otherwise the step is most likely a correction.
+	WasOldTimeWitnessed bool
+}
+
+// LastClockStep returns the last step since this replica's start. It is nil if there was none, or if that step has undone the one before.
+func (n *Node) LastClockStep() *ClockStep { return n.clock.lastStep }
 
 // computeTime returns the time of the clock with origin, or of the wall clock while origin is 0.
 func computeTime(origin int64, now Instant) time.Time {

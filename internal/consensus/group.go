@@ -52,8 +52,12 @@ type Group struct {
 	stagingMutex sync.Mutex
 	// clockOrigin repeats the node's, so that a reader of the clock never waits for mutex.
 	clockOrigin atomic.Int64
+	// lastClockStep is stored before clockOrigin, so whoever has read a time after a step also finds the step.
+	lastClockStep atomic.Pointer[ClockStep]
 	// hasStepForward likewise says that the node's wall clock is ahead of its trusted time.
 	hasStepForward atomic.Bool
+	// witnessSampledAt is the monotonic time of the last reading of a witness that has reached the node without a step.
+	witnessSampledAt atomic.Int64
 
 	mutex    sync.Mutex
 	node     *Node
@@ -111,6 +115,7 @@ func (g *Group) updateNode(change func(*Node)) {
 		return
 	}
 	change(g.node)
+	g.lastClockStep.Store(g.node.clock.lastStep)
 	g.clockOrigin.Store(g.node.clock.origin)
 	g.hasStepForward.Store(g.node.clock.step > 0)
 	// The goroutine that is woken last runs next on this thread, without waiting for
@@ -228,6 +233,9 @@ func (g *Group) Now() time.Time {
 	}
 	return computeTime(0, g.host.readClock())
 }
+
+// LastClockStep is [Node.LastClockStep].
+func (g *Group) LastClockStep() *ClockStep { return g.lastClockStep.Load() }
 
 // Status returns this replica's view of the group.
 func (g *Group) Status() Status { return inspectNode(g, (*Node).Status) }

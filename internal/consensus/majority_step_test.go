@@ -43,3 +43,25 @@ func TestStepForwardIsFollowedOnceTheLastVoterHasIt(t *testing.T) {
 	g.runFor(maxStepDelay+time.Second, allowEveryMessage)
 	g.expectLeaderClockError(time.Hour)
 }
+
+func TestFollowedStepIsReportedUnlessItUndoesTheLastOne(t *testing.T) {
+	for witnessError, isWitnessed := range map[time.Duration]bool{0: true, time.Hour: false} {
+		g := newManualGroup(t, "a", "b", "c")
+		stepClocks := func(offset time.Duration) {
+			g.wallOffsets["a"], g.wallOffsets["b"], g.wallOffsets["c"] = offset, offset, offset
+			g.runWithWitnesses(2*maxStepDelay, offset)
+		}
+		g.runWithWitnesses(10*time.Second, witnessError)
+
+		stepClocks(time.Hour)
+		for _, name := range g.names {
+			if step := g.nodes[name].LastClockStep(); step == nil || step.NewTime.Sub(step.OldTime) != time.Hour || step.WasOldTimeWitnessed != isWitnessed {
+				t.Errorf("step of %s = %v, expected one of an hour with WasOldTimeWitnessed=%t", name, step, isWitnessed)
+			}
+		}
+		stepClocks(0)
+		if step := g.nodes["a"].LastClockStep(); step != nil {
+			t.Errorf("step = %v, expected none after the return", step)
+		}
+	}
+}

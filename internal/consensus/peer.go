@@ -129,6 +129,7 @@ func (n *Node) answerPing(from *peer, request *consensuspb.Header, ping *consens
 
 		ClockStepAgeNanoseconds: int64(n.clock.measureStepAge(now)),
 		ClockHoldNanoseconds:    int64(n.clock.measureHold(now)),
+		ClockSupport:            n.clock.support,
 	}
 	if match := n.getMatchIndex(from.name); match >= n.storage.base.Index && pong.Leading {
 		// Whatever a leader has not yet synced, it appended in its own term.

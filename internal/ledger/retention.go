@@ -67,10 +67,28 @@ func DecodeExpiry(setting *ledgerpb.Setting) *ledgerpb.Expiry {
 
 // GetExpiryTime returns the time that expiry takes for the present.
 func (r Retention) GetExpiryTime() int64 {
+	now := r.Time - r.getSkippedDuration()
 	if r.Time < r.Expiry.GetPausedUntil() {
-		return r.Expiry.PausedAt
+		return min(now, r.Expiry.PausedAt)
 	}
-	return r.Time
+	return now
+}
+
+// getSkipEnd returns when every record from before the last step of the clocks has had its whole retention.
+func (r Retention) getSkipEnd() int64 {
+	return r.Expiry.GetSteppedAt() + max(cmp.Or(r.Policy.GetTaskRetention(), DefaultTaskRetention), cmp.Or(r.Policy.GetObjectRetention(), DefaultObjectRetention))
+}
+
+func (r Retention) getSkippedDuration() int64 {
+	if r.Time >= r.getSkipEnd() {
+		return 0
+	}
+	return r.Expiry.GetSkippedDuration()
+}
+
+// ComputeDueTime returns when GetExpiryTime reaches expiresAt, which has passed.
+func (r Retention) ComputeDueTime(expiresAt int64) int64 {
+	return max(expiresAt, r.Expiry.GetPausedUntil(), min(expiresAt+r.getSkippedDuration(), r.getSkipEnd()))
 }
 
 // ComputeCutoffs returns the cutoffs at r.Time.
@@ -102,7 +120,7 @@ func (s *State) ComputeRetention(now int64) Retention {
 	retention := Retention{Policy: s.policy, Expiry: DecodeExpiry(s.Setting(ExpiryKey)), Time: now}
 	if old := retention.Expiry; s.HasTimeGap(now) {
 		retention.Expiry = &ledgerpb.Expiry{
-			TaskCutoff: old.GetTaskCutoff(), OutputCutoff: old.GetOutputCutoff(),
+			TaskCutoff: old.GetTaskCutoff(), OutputCutoff: old.GetOutputCutoff(), SkippedDuration: old.GetSkippedDuration(), SteppedAt: old.GetSteppedAt(),
 			PausedAt:    min(retention.GetExpiryTime(), s.Time()),
 			PausedUntil: max(old.GetPausedUntil(), now+min(now-s.Time(), maxExpiryPause)),
 		}
@@ -140,15 +158,24 @@ func (s *State) recordFinishTimes(transaction *ledgerpb.Transaction) {
 func (s *State) RecordRetention(transaction *ledgerpb.Transaction) {
 	now := transaction.Time
 	s.recordFinishTimes(transaction)
-	if transaction.Policy == nil && !transaction.RewindsTime && !s.HasTimeGap(now) {
+	if transaction.Policy == nil && !transaction.RewindsTime && transaction.SkippedDuration == 0 && !s.HasTimeGap(now) {
 		return
 	}
 	retention := s.ComputeRetention(max(now, s.Time()))
+	if transaction.SkippedDuration > 0 {
+		// An earlier step still counts if it did before this one, which may pass its end.
+		before := Retention{Policy: s.policy, Expiry: retention.Expiry, Time: now - transaction.SkippedDuration}
+		retention.Expiry = cmp.Or(retention.Expiry, &ledgerpb.Expiry{})
+		retention.Expiry.SkippedDuration, retention.Expiry.SteppedAt = before.getSkippedDuration()+transaction.SkippedDuration, now
+	}
 	cutoffs := retention.ComputeCutoffs()
 	expiry := &ledgerpb.Expiry{TaskCutoff: min(cutoffs.Task, now), OutputCutoff: min(cutoffs.Output, now)}
 	if old := retention.Expiry; old != nil && old.PausedUntil > retention.Time && old.PausedAt < now {
 		// A rewind shortens the pause to the gap that remains.
 		expiry.PausedAt, expiry.PausedUntil = old.PausedAt, min(old.PausedUntil, now+min(now-old.PausedAt, maxExpiryPause))
+	}
+	if rewound := retention.Time - now; retention.getSkippedDuration() > rewound {
+		expiry.SkippedDuration, expiry.SteppedAt = retention.getSkippedDuration()-rewound, retention.Expiry.SteppedAt-rewound
 	}
 	value, _ := proto.Marshal(expiry) // It has only numbers.
 	transaction.Settings = append(transaction.Settings, &ledgerpb.Setting{Key: ExpiryKey, Value: value, Revision: transaction.Sequence})

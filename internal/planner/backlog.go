@@ -182,7 +182,7 @@ func (b *backlog) planDeadlineTimer(w *waiter, task *ledgerpb.Task) int64 {
 	case task.Move != nil && ledger.IsAccepting(task.Decision.Outcome):
 		// A move ends in a new record, by a transfer or an abort.
 		return Never
-	case len(task.Reservation) == 0 && expiry > deadline-maxSpread:
+	case len(task.Reservation) == 0 && expiry > deadline-maxSpread && expiry != lifecycle.GetRejectionHold(task):
 		expiry = min(expiry, deadline-lifecycle.RejectionMargin-b.deadlineCounts[deadline/1000]/rejectionsPerMillisecond)
 		b.deadlineCounts[deadline/1000]++
 		w.hasDeadlineCount = true

@@ -80,6 +80,7 @@ func (p *Planner) changeMaintenance(now int64, command *ledgerpb.MaintenanceComm
 	record := lifecycle.CopyCell(cell.Record)
 	if command.Window == nil {
 		endMaintenance(record, len(record.MaintenanceWindows))
+		record.WindowsBeforeStep = nil
 	} else {
 		record.MaintenanceWindows = addWindow(record.MaintenanceWindows, command.Window)
 	}

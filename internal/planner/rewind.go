@@ -20,7 +20,7 @@ import (
 func (p *Planner) RewindTime(now int64) bool {
 	wrongTime := p.state.Time()
 	for task := range p.state.RereadTasks(slices.Values(p.state.Tasks())) {
-		if task.Cell != "" || task.Restart != nil || task.Recovery.GetWaitUntil() != 0 {
+		if task.Cell != "" || task.Restart != nil || task.Recovery.GetWaitUntil() != 0 || task.RejectionHeldUntil != 0 {
 			_ = p.committer.CommitTasks(wrongTime, releaseReservation(wrongTime, now, task))
 		}
 	}
@@ -39,7 +39,7 @@ func releaseReservation(wrongTime, now int64, old *ledgerpb.Task) *ledgerpb.Task
 	task.WorkDone = min(ledger.EstimateWorkDone(old, wrongTime), max(old.WorkDone, ledger.ComputeTotalWork(old)-1))
 	task.WorkTime = now
 	task.Reservation, task.Lease, task.Eviction = nil, nil, nil
-	task.Move = nil
+	task.Move, task.RejectionHeldUntil = nil, 0
 	if ledger.IsStopping(old) {
 		// Its cell has yet to answer, and another task may have its footprint.
 		task.Eviction = ledger.CopyMessage(old.Eviction)
@@ -51,7 +51,8 @@ func releaseReservation(wrongTime, now int64, old *ledgerpb.Task) *ledgerpb.Task
 	if old.Recovery.GetWaitUntil() != 0 {
 		lifecycle.EditRecovery(task).WaitUntil = 0
 	}
-	if ledger.HasAdvanceReservation(old) {
+	// A task that has waited beyond its latest start has an estimate in the wrong time.
+	if ledger.HasAdvanceReservation(old) || lifecycle.GetRejectionHold(old) != 0 && !lifecycle.IsHeld(old) {
 		task.Cell = ""
 		lifecycle.DecideTask(now, task, lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_REBALANCED})
 	}
@@ -70,6 +71,7 @@ func rewindCell(wrongTime, now int64, old *ledgerpb.Cell) *ledgerpb.Cell {
 		}
 		record.Limits = []*ledgerpb.LimitStep{lowest}
 	}
+	record.MaintenanceWindows, record.WindowsBeforeStep = mergeWindows(now, old.MaintenanceWindows, old.WindowsBeforeStep), nil
 	if quarantine := old.Quarantine; quarantine != nil {
 		record.Quarantine = &ledgerpb.Quarantine{
 			Reason: quarantine.Reason, StartedAt: min(quarantine.StartedAt, now), ExpiresAt: max(0, quarantine.ExpiresAt-(wrongTime-now)),

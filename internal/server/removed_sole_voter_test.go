@@ -60,7 +60,8 @@ func TestFormerSingleServerThatIsCutOffRefusesClientsOfItsPeers(t *testing.T) {
 		request := require.Value(http.NewRequestWithContext(ctx, http.MethodPost, url, strings.NewReader("{}")))
 		request.Header = http.Header{"Authorization": {"Bearer " + c.config.SelectToken("")}, "Content-Type": {"application/json"}}
 		request.Header.Set(client.DirectoryRevisionHeader, header)
-		response := require.Value(httpClient.Do(request))
+		response, err := httpClient.Do(request)
+		require.NoError(t, err)
 		if response.Body.Close(); response.StatusCode != expectedStatus {
 			t.Errorf("revision %s: status = %d, expected %d", header, response.StatusCode, expectedStatus)
 		}

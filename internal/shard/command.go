@@ -140,7 +140,7 @@ func (c *Core) runQueue(class commandClass, timeSlice time.Duration) error {
 	sliceEnd := clock.Add(timeSlice)
 	chunk := make([]*queuedCommand, 0, ledger.PrefetchCount)
 	for count := 0; count < maxTurnCommands && queue.length > 0 && clock.Before(sliceEnd); count += len(chunk) {
-		now := max(clock.UnixMilli(), c.state.Time())
+		now := c.convertToLedgerTime(clock)
 		if !c.hasCapacity(class) {
 			c.refuseOverdue(class, now)
 			break

@@ -36,6 +36,7 @@ type Log interface {
 	ReportDurable(index uint64)
 	ReportSnapshotInstalled()
 	Now() time.Time
+	LastClockStep() *consensus.ClockStep
 }
 
 // Store is the part of store.Store that a Core uses.
@@ -117,6 +118,8 @@ type Core struct {
 	hasJustTicked bool
 	stats         Stats
 	prefetchKeys  ledger.PrefetchKeys
+	// recordedStep is the step of the clock that this leadership has passed to the planner, or nil.
+	recordedStep *consensus.ClockStep
 }
 
 // NewCore loads the live records from records. Call SetLog before any other method.
@@ -167,6 +170,7 @@ func (c *Core) Step() error {
 	}
 	c.flushPublisher()
 	c.handleClockRewind()
+	c.recordClockStep()
 	if c.isLeader() {
 		if err := errors.Join(c.runQueues(), c.closeStage()); err != nil {
 			return err
@@ -230,7 +234,7 @@ func (c *Core) Stop() {
 func (c *Core) isLeader() bool { return c.leadership.Term != 0 }
 
 // getTime returns the ledger's clock, which never precedes the last transaction.
-func (c *Core) getTime() int64 { return max(c.log.Now().UnixMilli(), c.state.Time()) }
+func (c *Core) getTime() int64 { return c.convertToLedgerTime(c.log.Now()) }
 
 func (c *Core) countUncommitted() int { return int(c.state.Sequence() - c.committedSequence) }
 

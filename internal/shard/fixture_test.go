@@ -27,6 +27,7 @@ type scriptedLog struct {
 	proposals  [][]byte
 	events     []consensus.Event
 	onPropose  func([]byte)
+	lastStep   *consensus.ClockStep
 }
 
 func (l *scriptedLog) Propose(_ uint64, data []byte) error {
@@ -45,6 +46,13 @@ func (l *scriptedLog) RequestRead() uint64      { l.lastReadID++; return l.lastR
 func (l *scriptedLog) ReportDurable(uint64)     {}
 func (l *scriptedLog) ReportSnapshotInstalled() {}
 func (l *scriptedLog) Now() time.Time           { return time.UnixMilli(l.now) }
+
+func (l *scriptedLog) LastClockStep() *consensus.ClockStep { return l.lastStep }
+
+// stepClock sets the time as a running replica that follows a step does. Assigning now is like an outage or a restart.
+func (l *scriptedLog) stepClock(newTime int64) {
+	l.lastStep, l.now = &consensus.ClockStep{OldTime: l.Now(), NewTime: time.UnixMilli(newTime), WasOldTimeWitnessed: true}, newTime
+}
 
 type fixture struct {
 	*Core

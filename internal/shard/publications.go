@@ -67,7 +67,7 @@ func (c *Core) runPublications() time.Duration {
 	}
 	turnStart, sliceEnd := clock, clock.Add(timeSlice)
 	for count := 0; count < maxTurnCommands && c.canRunPublications() && clock.Before(sliceEnd); {
-		count += c.runPublicationBatch(clock.UnixMilli())
+		count += c.runPublicationBatch(c.convertToLedgerTime(clock))
 		clock = c.log.Now()
 	}
 	c.publicationTurnEnd = clock

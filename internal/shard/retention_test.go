@@ -29,6 +29,7 @@ func TestTaskThatExpiredUnderAnEarlierPolicyIsNotRequeued(t *testing.T) {
 	}
 }
 
+// The servers restart into the wrong time, so no replica sees a step.
 func TestClockErrorRejectsNoWaitingTask(t *testing.T) {
 	f, _ := newLeader(t, 1)
 	submit := makeSubmit("a", "task")

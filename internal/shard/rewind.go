@@ -39,6 +39,7 @@ func (c *Core) rewindLedger() bool {
 
 // startPlanner makes the planner that of a leader.
 func (c *Core) startPlanner() {
+	c.recordedStep = nil
 	c.planner.BecomeLeader(c.getTime())
 	c.firstTickTime = c.getTime() + firstTickDelay
 }

@@ -69,7 +69,9 @@ func (r *Replica) ServeSession(stream SessionStream, first *agentpb.SessionReque
 		var err error
 		// A heartbeat leaves its message for the next request, and so allocates nothing.
 		for request := first; err == nil; err = stream.RecvMsg(request) {
-			r.group.RecordWitness(session, time.Unix(request.WallTime, 0))
+			if request.WallTime != 0 {
+				r.group.RecordWitness(session, time.Unix(request.WallTime, 0))
+			}
 			isAcknowledgement := session.link.observeRequest(r.core.log.Now().UnixMilli(), request)
 			if len(request.Registrations)+len(request.Reports) == 0 && !isAcknowledgement {
 				r.heartbeats.add(session)

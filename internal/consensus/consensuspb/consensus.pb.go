@@ -482,8 +482,10 @@ type Pong struct {
 	ClockHoldNanoseconds int64 `protobuf:"varint,20,opt,name=clock_hold_nanoseconds,json=clockHoldNanoseconds,proto3" json:"clock_hold_nanoseconds,omitempty"`
 	// The round trip that the sender's commits would take if it led.
 	QuorumRoundTripNanoseconds int64 `protobuf:"varint,400,opt,name=quorum_round_trip_nanoseconds,json=quorumRoundTripNanoseconds,proto3" json:"quorum_round_trip_nanoseconds,omitempty"`
-	unknownFields              protoimpl.UnknownFields
-	sizeCache                  protoimpl.SizeCache
+	// How many more recent readings of witnesses have shown the sender's trusted time than have not.
+	ClockSupport  int32 `protobuf:"zigzag32,610,opt,name=clock_support,json=clockSupport,proto3" json:"clock_support,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Pong) Reset() {
@@ -663,6 +665,13 @@ func (x *Pong) GetQuorumRoundTripNanoseconds() int64 {
 	return 0
 }
 
+func (x *Pong) GetClockSupport() int32 {
+	if x != nil {
+		return x.ClockSupport
+	}
+	return 0
+}
+
 // StepDown says that the sender no longer leads the term.
 type StepDown struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -796,7 +805,7 @@ const file_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\x10sent_nanoseconds\x18\x02 \x01(\x03R\x0fsentNanoseconds\x12;\n" +
 	"\n" +
 	"membership\x18\x03 \x01(\v2\x1b.umbra.consensus.MembershipR\n" +
-	"membership\"\xe4\x06\n" +
+	"membership\"\x8a\a\n" +
 	"\x04Pong\x12)\n" +
 	"\x10ping_incarnation\x18\x01 \x01(\x06R\x0fpingIncarnation\x12#\n" +
 	"\rping_sequence\x18\x02 \x01(\x04R\fpingSequence\x122\n" +
@@ -824,7 +833,8 @@ const file_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\rvote_unsynced\x18\x12 \x01(\bR\fvoteUnsynced\x12\x18\n" +
 	"\aloading\x18\x13 \x01(\bR\aloading\x124\n" +
 	"\x16clock_hold_nanoseconds\x18\x14 \x01(\x03R\x14clockHoldNanoseconds\x12B\n" +
-	"\x1dquorum_round_trip_nanoseconds\x18\x90\x03 \x01(\x03R\x1aquorumRoundTripNanoseconds\"\x1e\n" +
+	"\x1dquorum_round_trip_nanoseconds\x18\x90\x03 \x01(\x03R\x1aquorumRoundTripNanoseconds\x12$\n" +
+	"\rclock_support\x18\xe2\x04 \x01(\x11R\fclockSupport\"\x1e\n" +
 	"\bStepDown\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\"\x1f\n" +
 	"\tSuspicion\x12\x12\n" +

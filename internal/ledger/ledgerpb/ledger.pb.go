@@ -337,9 +337,11 @@ type Transaction struct {
 	// The last decision of requeued_task as clients saw it, if a restore has raised the version in that record.
 	RequeuedDecision *Decision `protobuf:"bytes,85,opt,name=requeued_decision,json=requeuedDecision,proto3" json:"requeued_decision,omitempty"`
 	// Set only in a log entry, for the tasks that amend a large spec and omit it. Empty before version 3 of the directory.
-	SpecUpdates   []*SpecUpdate `protobuf:"bytes,160,rep,name=spec_updates,json=specUpdates,proto3" json:"spec_updates,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SpecUpdates []*SpecUpdate `protobuf:"bytes,160,rep,name=spec_updates,json=specUpdates,proto3" json:"spec_updates,omitempty"`
+	// The clocks have stepped forward by this many milliseconds, up to time.
+	SkippedDuration int64 `protobuf:"varint,610,opt,name=skipped_duration,json=skippedDuration,proto3" json:"skipped_duration,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Transaction) Reset() {
@@ -475,6 +477,13 @@ func (x *Transaction) GetSpecUpdates() []*SpecUpdate {
 		return x.SpecUpdates
 	}
 	return nil
+}
+
+func (x *Transaction) GetSkippedDuration() int64 {
+	if x != nil {
+		return x.SkippedDuration
+	}
+	return 0
 }
 
 // Spec is a validated request with its defaults filled in.
@@ -1891,8 +1900,10 @@ type Task struct {
 	DeviceMask uint64 `protobuf:"varint,520,opt,name=device_mask,json=deviceMask,proto3" json:"device_mask,omitempty"`
 	// It equals epoch while a PreparationReport says that the instance has not begun to execute. No decision depends on it.
 	PreparingEpoch uint64 `protobuf:"varint,521,opt,name=preparing_epoch,json=preparingEpoch,proto3" json:"preparing_epoch,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// While it is pending, it is not rejected for lack of time before this. Set at a step of the clocks, which may be an error.
+	RejectionHeldUntil int64 `protobuf:"varint,610,opt,name=rejection_held_until,json=rejectionHeldUntil,proto3" json:"rejection_held_until,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Task) Reset() {
@@ -2320,6 +2331,13 @@ func (x *Task) GetDeviceMask() uint64 {
 func (x *Task) GetPreparingEpoch() uint64 {
 	if x != nil {
 		return x.PreparingEpoch
+	}
+	return 0
+}
+
+func (x *Task) GetRejectionHeldUntil() int64 {
+	if x != nil {
+		return x.RejectionHeldUntil
 	}
 	return 0
 }
@@ -3964,8 +3982,10 @@ type Cell struct {
 	MaintenanceWindows []*MaintenanceWindow `protobuf:"bytes,91,rep,name=maintenance_windows,json=maintenanceWindows,proto3" json:"maintenance_windows,omitempty"`
 	// The first of those has set draining, and its end clears it.
 	DrainsForMaintenance bool `protobuf:"varint,92,opt,name=drains_for_maintenance,json=drainsForMaintenance,proto3" json:"drains_for_maintenance,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The windows that were scheduled at a step of the clocks. A rewind of the time restores those that have ended too early.
+	WindowsBeforeStep []*MaintenanceWindow `protobuf:"bytes,610,rep,name=windows_before_step,json=windowsBeforeStep,proto3" json:"windows_before_step,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Cell) Reset() {
@@ -4143,6 +4163,13 @@ func (x *Cell) GetDrainsForMaintenance() bool {
 		return x.DrainsForMaintenance
 	}
 	return false
+}
+
+func (x *Cell) GetWindowsBeforeStep() []*MaintenanceWindow {
+	if x != nil {
+		return x.WindowsBeforeStep
+	}
+	return nil
 }
 
 // Quarantine keeps jobs and copies off a cell that sends heartbeats but does not work.
@@ -5174,10 +5201,14 @@ type Expiry struct {
 	TaskCutoff   int64 `protobuf:"varint,1,opt,name=task_cutoff,json=taskCutoff,proto3" json:"task_cutoff,omitempty"`
 	OutputCutoff int64 `protobuf:"varint,2,opt,name=output_cutoff,json=outputCutoff,proto3" json:"output_cutoff,omitempty"`
 	// Until paused_until, expiry takes paused_at for the present.
-	PausedAt      int64 `protobuf:"varint,3,opt,name=paused_at,json=pausedAt,proto3" json:"paused_at,omitempty"`
-	PausedUntil   int64 `protobuf:"varint,4,opt,name=paused_until,json=pausedUntil,proto3" json:"paused_until,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PausedAt    int64 `protobuf:"varint,3,opt,name=paused_at,json=pausedAt,proto3" json:"paused_at,omitempty"`
+	PausedUntil int64 `protobuf:"varint,4,opt,name=paused_until,json=pausedUntil,proto3" json:"paused_until,omitempty"`
+	// The milliseconds that steps of the clocks have skipped, the last of them at stepped_at. Expiry
+	// does not count them until every record from before stepped_at has had its whole retention.
+	SkippedDuration int64 `protobuf:"varint,610,opt,name=skipped_duration,json=skippedDuration,proto3" json:"skipped_duration,omitempty"`
+	SteppedAt       int64 `protobuf:"varint,611,opt,name=stepped_at,json=steppedAt,proto3" json:"stepped_at,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Expiry) Reset() {
@@ -5234,6 +5265,20 @@ func (x *Expiry) GetPausedAt() int64 {
 func (x *Expiry) GetPausedUntil() int64 {
 	if x != nil {
 		return x.PausedUntil
+	}
+	return 0
+}
+
+func (x *Expiry) GetSkippedDuration() int64 {
+	if x != nil {
+		return x.SkippedDuration
+	}
+	return 0
+}
+
+func (x *Expiry) GetSteppedAt() int64 {
+	if x != nil {
+		return x.SteppedAt
 	}
 	return 0
 }
@@ -5375,7 +5420,7 @@ var File_ledger_ledgerpb_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1cledger/ledgerpb/ledger.proto\x12\fumbra.ledger\x1a\x1eledger/ledgerpb/ancestry.proto\x1a ledger/ledgerpb/capability.proto\x1a\x1eledger/ledgerpb/dispatch.proto\x1a%ledger/ledgerpb/fenced_instance.proto\x1a\x1fledger/ledgerpb/lifecycle.proto\x1a\x1bledger/ledgerpb/quota.proto\x1a\x1bledger/ledgerpb/usage.proto\x1a\x13umbra/v1/task.proto\"\xb2\x05\n" +
+	"\x1cledger/ledgerpb/ledger.proto\x12\fumbra.ledger\x1a\x1eledger/ledgerpb/ancestry.proto\x1a ledger/ledgerpb/capability.proto\x1a\x1eledger/ledgerpb/dispatch.proto\x1a%ledger/ledgerpb/fenced_instance.proto\x1a\x1fledger/ledgerpb/lifecycle.proto\x1a\x1bledger/ledgerpb/quota.proto\x1a\x1bledger/ledgerpb/usage.proto\x1a\x13umbra/v1/task.proto\"\xde\x05\n" +
 	"\vTransaction\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12(\n" +
@@ -5391,7 +5436,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0erestores_gifts\x18\xf0\x01 \x01(\bR\rrestoresGifts\x127\n" +
 	"\rrequeued_task\x18P \x01(\v2\x12.umbra.ledger.TaskR\frequeuedTask\x12C\n" +
 	"\x11requeued_decision\x18U \x01(\v2\x16.umbra.ledger.DecisionR\x10requeuedDecision\x12<\n" +
-	"\fspec_updates\x18\xa0\x01 \x03(\v2\x18.umbra.ledger.SpecUpdateR\vspecUpdates\"\xa7\r\n" +
+	"\fspec_updates\x18\xa0\x01 \x03(\v2\x18.umbra.ledger.SpecUpdateR\vspecUpdates\x12*\n" +
+	"\x10skipped_duration\x18\xe2\x04 \x01(\x03R\x0fskippedDuration\"\xa7\r\n" +
 	"\x04Spec\x12\x14\n" +
 	"\x05power\x18\x01 \x01(\x03R\x05power\x12\x1b\n" +
 	"\tmin_power\x18\x02 \x01(\x03R\bminPower\x12\x12\n" +
@@ -5522,7 +5568,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\bapproved\x18\x01 \x01(\bR\bapproved\x12\x1a\n" +
 	"\bapprover\x18\x02 \x01(\tR\bapprover\x12\x1d\n" +
 	"\n" +
-	"decided_at\x18\x03 \x01(\x03R\tdecidedAt\"\xd7\x12\n" +
+	"decided_at\x18\x03 \x01(\x03R\tdecidedAt\"\x8a\x13\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1d\n" +
@@ -5594,7 +5640,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"extendedAt\x12 \n" +
 	"\vdevice_mask\x18\x88\x04 \x01(\x04R\n" +
 	"deviceMask\x12(\n" +
-	"\x0fpreparing_epoch\x18\x89\x04 \x01(\x04R\x0epreparingEpochB\f\n" +
+	"\x0fpreparing_epoch\x18\x89\x04 \x01(\x04R\x0epreparingEpoch\x121\n" +
+	"\x14rejection_held_until\x18\xe2\x04 \x01(\x03R\x12rejectionHeldUntilB\f\n" +
 	"\n" +
 	"_exit_code\"\xf5\x03\n" +
 	"\bRecovery\x12%\n" +
@@ -5765,7 +5812,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"is_partner\x18> \x01(\bR\tisPartner\x12\x19\n" +
 	"\bhad_copy\x18? \x01(\bR\ahadCopy\x12?\n" +
 	"\x0ffetching_result\x18\xa0\x01 \x01(\v2\x15.umbra.ledger.ContentR\x0efetchingResult\x12\x1c\n" +
-	"\tis_ground\x18\x90\x03 \x01(\bR\bisGround\"\xb7\a\n" +
+	"\tis_ground\x18\x90\x03 \x01(\bR\bisGround\"\x89\b\n" +
 	"\x04Cell\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bplatform\x18\x02 \x01(\tR\bplatform\x12)\n" +
@@ -5790,7 +5837,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x11replaced_boot_ids\x18* \x03(\x06R\x0freplacedBootIds\x12\x1a\n" +
 	"\bcordoned\x18Z \x01(\bR\bcordoned\x12P\n" +
 	"\x13maintenance_windows\x18[ \x03(\v2\x1f.umbra.ledger.MaintenanceWindowR\x12maintenanceWindows\x124\n" +
-	"\x16drains_for_maintenance\x18\\ \x01(\bR\x14drainsForMaintenance\"b\n" +
+	"\x16drains_for_maintenance\x18\\ \x01(\bR\x14drainsForMaintenance\x12P\n" +
+	"\x13windows_before_step\x18\xe2\x04 \x03(\v2\x1f.umbra.ledger.MaintenanceWindowR\x11windowsBeforeStep\"b\n" +
 	"\n" +
 	"Quarantine\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x1d\n" +
@@ -5900,13 +5948,16 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0ecell_loss_mtbf\x18= \x01(\x03R\fcellLossMtbf\x12,\n" +
 	"\x12platform_loss_mtbf\x18> \x01(\x03R\x10platformLossMtbf\x12(\n" +
 	"\x0fwebhook_origins\x18\x88\x04 \x03(\tR\x0ewebhookOriginsB\x0e\n" +
-	"\f_shard_index\"\x8e\x01\n" +
+	"\f_shard_index\"\xda\x01\n" +
 	"\x06Expiry\x12\x1f\n" +
 	"\vtask_cutoff\x18\x01 \x01(\x03R\n" +
 	"taskCutoff\x12#\n" +
 	"\routput_cutoff\x18\x02 \x01(\x03R\foutputCutoff\x12\x1b\n" +
 	"\tpaused_at\x18\x03 \x01(\x03R\bpausedAt\x12!\n" +
-	"\fpaused_until\x18\x04 \x01(\x03R\vpausedUntil\"M\n" +
+	"\fpaused_until\x18\x04 \x01(\x03R\vpausedUntil\x12*\n" +
+	"\x10skipped_duration\x18\xe2\x04 \x01(\x03R\x0fskippedDuration\x12\x1e\n" +
+	"\n" +
+	"stepped_at\x18\xe3\x04 \x01(\x03R\tsteppedAt\"M\n" +
 	"\aSetting\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1a\n" +
@@ -6113,22 +6164,23 @@ var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	35, // 78: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
 	36, // 79: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
 	37, // 80: umbra.ledger.Cell.maintenance_windows:type_name -> umbra.ledger.MaintenanceWindow
-	38, // 81: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
-	24, // 82: umbra.ledger.Agent.engine:type_name -> umbra.ledger.Engine
-	55, // 83: umbra.ledger.Agent.labels:type_name -> umbra.ledger.Label
-	71, // 84: umbra.ledger.Agent.devices:type_name -> umbra.ledger.Devices
-	39, // 85: umbra.ledger.Agent.spool:type_name -> umbra.ledger.Spool
-	41, // 86: umbra.ledger.Telemetry.former_publishers:type_name -> umbra.ledger.FormerPublisher
-	42, // 87: umbra.ledger.Telemetry.own_ceiling:type_name -> umbra.ledger.PublisherCeiling
-	43, // 88: umbra.ledger.Telemetry.contradicted_forecast:type_name -> umbra.ledger.LimitStep
-	43, // 89: umbra.ledger.Telemetry.lowest_past_step:type_name -> umbra.ledger.LimitStep
-	42, // 90: umbra.ledger.FormerPublisher.ceiling:type_name -> umbra.ledger.PublisherCeiling
-	49, // 91: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
-	92, // [92:92] is the sub-list for method output_type
-	92, // [92:92] is the sub-list for method input_type
-	92, // [92:92] is the sub-list for extension type_name
-	92, // [92:92] is the sub-list for extension extendee
-	0,  // [0:92] is the sub-list for field type_name
+	37, // 81: umbra.ledger.Cell.windows_before_step:type_name -> umbra.ledger.MaintenanceWindow
+	38, // 82: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
+	24, // 83: umbra.ledger.Agent.engine:type_name -> umbra.ledger.Engine
+	55, // 84: umbra.ledger.Agent.labels:type_name -> umbra.ledger.Label
+	71, // 85: umbra.ledger.Agent.devices:type_name -> umbra.ledger.Devices
+	39, // 86: umbra.ledger.Agent.spool:type_name -> umbra.ledger.Spool
+	41, // 87: umbra.ledger.Telemetry.former_publishers:type_name -> umbra.ledger.FormerPublisher
+	42, // 88: umbra.ledger.Telemetry.own_ceiling:type_name -> umbra.ledger.PublisherCeiling
+	43, // 89: umbra.ledger.Telemetry.contradicted_forecast:type_name -> umbra.ledger.LimitStep
+	43, // 90: umbra.ledger.Telemetry.lowest_past_step:type_name -> umbra.ledger.LimitStep
+	42, // 91: umbra.ledger.FormerPublisher.ceiling:type_name -> umbra.ledger.PublisherCeiling
+	49, // 92: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
+	93, // [93:93] is the sub-list for method output_type
+	93, // [93:93] is the sub-list for method input_type
+	93, // [93:93] is the sub-list for extension type_name
+	93, // [93:93] is the sub-list for extension extendee
+	0,  // [0:93] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_ledger_proto_init() }

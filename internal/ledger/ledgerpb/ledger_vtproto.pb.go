@@ -51,6 +51,13 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SkippedDuration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippedDuration))
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.RestoresGifts {
 		i--
 		if m.RestoresGifts {
@@ -1479,6 +1486,13 @@ func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RejectionHeldUntil != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RejectionHeldUntil))
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.PreparingEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreparingEpoch))
@@ -3459,6 +3473,20 @@ func (m *Cell) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if len(m.WindowsBeforeStep) > 0 {
+		for iNdEx := len(m.WindowsBeforeStep) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.WindowsBeforeStep[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x26
+			i--
+			dAtA[i] = 0x92
+		}
+	}
 	if m.NextContactAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextContactAt))
 		i--
@@ -4715,6 +4743,9 @@ func (m *Transaction) SizeVT() (n int) {
 	if m.RestoresGifts {
 		n += 3
 	}
+	if m.SkippedDuration != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SkippedDuration))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5431,6 +5462,9 @@ func (m *Task) SizeVT() (n int) {
 	if m.PreparingEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PreparingEpoch))
 	}
+	if m.RejectionHeldUntil != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RejectionHeldUntil))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6088,6 +6122,12 @@ func (m *Cell) SizeVT() (n int) {
 	}
 	if m.NextContactAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextContactAt))
+	}
+	if len(m.WindowsBeforeStep) > 0 {
+		for _, e := range m.WindowsBeforeStep {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.IsSilentSinceGap {
 		n += 3
@@ -6978,6 +7018,25 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RestoresGifts = bool(v != 0)
+		case 610:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkippedDuration", wireType)
+			}
+			m.SkippedDuration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SkippedDuration |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11803,6 +11862,25 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 610:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RejectionHeldUntil", wireType)
+			}
+			m.RejectionHeldUntil = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RejectionHeldUntil |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16066,6 +16144,40 @@ func (m *Cell) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 610:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WindowsBeforeStep", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WindowsBeforeStep = append(m.WindowsBeforeStep, &MaintenanceWindow{})
+			if err := m.WindowsBeforeStep[len(m.WindowsBeforeStep)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 620:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsSilentSinceGap", wireType)

@@ -54,6 +54,7 @@ func CopyTaskTo(next, task *ledgerpb.Task) *ledgerpb.Task {
 	next.RequeuedAt = task.RequeuedAt
 	next.Phase, next.Eviction, next.Rank, next.Lease = task.Phase, task.Eviction, task.Rank, task.Lease
 	next.EstimatedDuration, next.ExtendedAt = task.EstimatedDuration, task.ExtendedAt
+	next.RejectionHeldUntil = task.RejectionHeldUntil
 	return next
 }
 
@@ -66,7 +67,7 @@ func CopyCell(cell *ledgerpb.Cell) *ledgerpb.Cell {
 		Reconciliation: cell.Reconciliation, Quarantine: cell.Quarantine,
 		Cordoned: cell.Cordoned, MaintenanceWindows: cell.MaintenanceWindows, DrainsForMaintenance: cell.DrainsForMaintenance,
 		DuplicateAgent: cell.DuplicateAgent, ReplacedBootIds: cell.ReplacedBootIds, NextContactAt: cell.NextContactAt,
-		IsSilentSinceGap: cell.IsSilentSinceGap, LostAt: cell.LostAt,
+		IsSilentSinceGap: cell.IsSilentSinceGap, LostAt: cell.LostAt, WindowsBeforeStep: cell.WindowsBeforeStep,
 	}
 }
 

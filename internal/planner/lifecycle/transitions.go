@@ -163,7 +163,7 @@ func ReopenTask(now int64, finished *ledgerpb.Task) *ledgerpb.Task {
 	task.Status = ledgerpb.Status_STATUS_PENDING
 	task.RequeueCount++
 	task.Cell, task.StorageCells = "", nil
-	task.StartedAt, task.FinishedAt = 0, 0
+	task.StartedAt, task.FinishedAt, task.RejectionHeldUntil = 0, 0, 0
 	task.NeededBy, task.EstimatedDuration, task.PipelineState = 0, 0, 0
 	task.ExitCode, task.Failure, task.NeededPower = nil, "", 0
 	task.FailedAttempts, task.Restart = 0, nil

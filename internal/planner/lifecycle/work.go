@@ -75,7 +75,15 @@ func ComputeLatestStart(task *ledgerpb.Task) int64 {
 
 // ComputeExpiry returns when a task without a covering reservation is rejected.
 func ComputeExpiry(task *ledgerpb.Task) int64 {
-	return max(GetReservationEnd(task), min(ComputeLatestStart(task), task.Spec.Deadline-RejectionMargin))
+	return max(GetReservationEnd(task), min(ComputeLatestStart(task), task.Spec.Deadline-RejectionMargin), GetRejectionHold(task))
+}
+
+// GetRejectionHold returns until when a step of the clocks keeps the task from being rejected for lack of time, or 0.
+func GetRejectionHold(task *ledgerpb.Task) int64 {
+	if task.Status != ledgerpb.Status_STATUS_PENDING {
+		return 0
+	}
+	return task.RejectionHeldUntil
 }
 
 // IsImmediate reports whether a job that occupies a cell from start on gets its instance or its move at once.

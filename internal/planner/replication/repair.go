@@ -159,7 +159,7 @@ func (m *Manager) repairObject(now int64, id uint64, isWaitReported bool) {
 	}
 	dueTime := m.getExpiry(old)
 	if dueTime <= now {
-		dueTime = max(dueTime, m.state.ComputeRetention(now).Expiry.GetPausedUntil())
+		dueTime = m.state.ComputeRetention(now).ComputeDueTime(dueTime)
 	}
 	if !isWaiting && !m.isFullyReplicated(old) || len(ledger.GetPoints(task)) > 0 && m.findUnderReplicatedPoint(old, task) != nil {
 		dueTime = min(dueTime, now+repairRetryDelay)
