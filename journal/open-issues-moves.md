@@ -28,10 +28,26 @@ A third attempt gave every move the full chain again, now that [copies are delta
 
 Compressible states make the full chain far cheaper than it was, but one job in 12 to 25 still loses work in the announced failure alone, to guard against a second one within minutes. It was not kept.
 
-**No fix is possible,** so it is a limit. Let T1 be when one healthy cell has the state, and T2 when a second has it. Until T1 the loss of the source loses the work, and until T2 that of the source and the target does, whenever the ledger commits the handoff.
+**No order of whole copies fixes it,** so it is a limit. Let T1 be when one healthy cell has the state, and T2 when a second has it. Until T1 the loss of the source loses the work, and until T2 that of the source and the target does, whenever the ledger commits the handoff.
 For the same T2, a handoff that waits for it passes the issue's test, but the job then runs on the failing cell until T2, so every failure that costs work now still does, and so does that of the source alone.
 Only an earlier T2 would help. The second copy must cross the backplane of the source or of the target, which the first copies of the cell's other jobs fill, so it delays their T1: that is the row of the immediate fetches.
-Once no evacuation uses those backplanes, the fetch begins. No fourth attempt was built.
+Once no evacuation uses those backplanes, the fetch begins.
+
+A fourth attempt gave the full chain only to some handoffs: to those whose second receiver holds a version already, and so needs a delta, or to one job in 15. The latter sends the bytes of one XOR parity over 15 states,
+which would let a third cell rebuild any one of them. The scenario and seeds were those of the third attempt.
+
+| Full chain | States | Handoffs with two healthy copies | Jobs that lose nothing | Mean minutes lost |
+| --- | --- | --- | --- | --- |
+| Never | Mixed | 0 | 100%, 100% | 0.0, 0.0 |
+| If it is a delta | Mixed | 17%, 17% | 100%, 100% | 0.0, 0.0 |
+| One in 15 | Mixed | 5%, 6% | 100%, 100% | 0.0, 0.0 |
+| Never | Random bytes | 0 | 100%, 100% | 0.0, 0.0 |
+| If it is a delta | Random bytes | 2%, 2% | 99%, 100% | 0.2, 0.1 |
+| One in 15 | Random bytes | 7%, 5% | 99%, 100% | 0.7, 0.0 |
+
+Neither was kept. The delta rule leaves five handoffs in six as they are, and with random bytes already loses work in the announced failure alone.
+The bytes of a parity fit, or nearly, so the argument above holds only for a whole second copy. The parity itself was not built. It exists only once the last of its 15 jobs has left, so it would shorten the time with one copy and not remove it,
+and it needs a stored format, a rebuild from 15 cells, and targets that keep each handoff while their jobs save later points.
 
 ## A silent platform costs a deadline
 
