@@ -581,6 +581,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A restore posted a cancellation under a second ID | [bug-restore-changes-webhook-id](bug-restore-changes-webhook-id.md) |
 | A restore took a granted epoch for a requeue | [bug-restore-requeues-granted-epoch](bug-restore-requeues-granted-epoch.md) |
 | The end of a restore deferred a stage after its deadline | [bug-restore-defers-late-stage](bug-restore-defers-late-stage.md) |
+| A salvaged copy was never released | [bug-salvaged-copy-is-never-released](bug-salvaged-copy-is-never-released.md) |
 | A restore rejected a cancelled stage | [bug-restore-rejects-cancelled-stage](bug-restore-rejects-cancelled-stage.md) |
 | A restore changed the inputs of a stage that had begun | [bug-restore-adds-input-to-stage](bug-restore-adds-input-to-stage.md) |
 | A restore requeued an expired dependency | [bug-restore-reopens-expired-dependency](bug-restore-reopens-expired-dependency.md) |

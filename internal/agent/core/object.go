@@ -223,6 +223,7 @@ func (c *Cell) advanceObject(o *object) {
 	case isFormerHolder(o.replica) && o.isStored:
 		// The planner admits a fetch only from a verified copy.
 		if holders := c.listHolders(o, isFormerHolder); len(holders) > 0 {
+			o.markStored()
 			c.startObjectOperation(o, &Operation{Kind: OperationFetch, Content: content, Purpose: PurposeFetch, Cells: holders, IsSalvage: true})
 		}
 	}

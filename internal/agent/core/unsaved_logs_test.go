@@ -40,3 +40,22 @@ func TestCellWithOnlyLogsReleasesWhatALaterInstanceCaptures(t *testing.T) {
 	h.complete(core.OperationStop, core.Result{})
 	h.complete(core.OperationDelete, core.Result{})
 }
+
+func TestCellWithOnlyLogsReleasesWhatItHasSalvaged(t *testing.T) {
+	released := newObject(1, newContent(1, 1))
+	released.Replicas, released.UnsavedLogs = released.Replicas[1:], []*pb.UnsavedLogs{{Epoch: 1, Cell: self}}
+	h := newDisconnectedHarness(t, core.Config{StoredObjects: []uint64{1}})
+	h.connect(released)
+	h.complete(core.OperationDelete, core.Result{})
+	damaged := newObject(1, released.Content)
+	for _, replica := range damaged.Replicas {
+		replica.Verified, replica.HadCopy = false, true
+	}
+	h.put(damaged)
+	h.complete(core.OperationCheck, core.Result{Status: core.StatusLost})
+	h.complete(core.OperationFetch, core.Result{})
+
+	h.put(released)
+
+	h.complete(core.OperationDelete, core.Result{})
+}
