@@ -130,7 +130,7 @@ func startCollection(now int64, task *ledgerpb.Task, fenced *ledgerpb.FencedInst
 // canCollect reports whether the ledger admits a collecting instance of the task on the cell of fenced, which may be nil.
 func (m *Monitor) canCollect(task *ledgerpb.Task, fenced *ledgerpb.FencedInstance) bool {
 	cell, object := m.state.Cell(fenced.GetCell()), m.state.Object(task.Id)
-	return cell != nil && !m.state.IsReconciling() && (!ledger.IsBlocked(task) || ledger.IsStarted(m.state.Task(task.Id))) &&
+	return cell != nil && !m.state.MayAdoptData(task) && (!ledger.IsBlocked(task) || ledger.IsStarted(m.state.Task(task.Id))) &&
 		(object == nil || ledger.FindReplica(object, cell.Name) != nil || cell.GetVacancy().Get(timeline.Storage) >= object.ReservedBytes+task.Spec.UnpackedBytes)
 }
 

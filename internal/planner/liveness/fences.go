@@ -39,7 +39,9 @@ func (m *Monitor) CompleteTransaction(transaction *ledgerpb.Transaction) {
 		if isFenced && ledger.GetDispatch(old) != nil && !ledger.IsCollecting(old) {
 			task.FencedInstance = m.describeFence(now, task)
 		}
-		if task.Status == ledgerpb.Status_STATUS_REJECTED && task.Decision.Dependency == "" && !lifecycle.IsAwaitingApproval(old) {
+		// A result changes neither the failure of a dependency, an approver's refusal, nor a rejection that a restore repeats.
+		isFinal := task.Decision.Dependency != "" || lifecycle.IsAwaitingApproval(old) || m.state.IsReconciling() && ledger.IsStarted(old) && !isFenced
+		if task.Status == ledgerpb.Status_STATUS_REJECTED && !isFinal {
 			m.awaitResult(now, old, task)
 		}
 	}
@@ -54,7 +56,7 @@ func (m *Monitor) collectFromHolder(now int64, task *ledgerpb.Task) bool {
 		return false
 	}
 	fenced := ledger.ViewFenceFrom(lifecycle.DescribeFence(now, old), holder)
-	if fenced.HasExited = true; !m.canCollect(task, fenced) || !m.HasReported(now, holder) {
+	if fenced.HasExited = true; !m.canCollect(task, fenced) || !m.HasReported(now, holder) && !m.mayReturnResult(now, task, fenced) {
 		return false
 	}
 	task.Status, task.Decision, task.FinishedAt = old.Status, old.Decision, 0
