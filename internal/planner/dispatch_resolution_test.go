@@ -47,7 +47,7 @@ func (g *gapTest) endGap() { g.advance(g.contactAt - g.now) }
 func (g *gapTest) reconnect(cell string, generation uint64) {
 	delete(g.silent, cell)
 	g.execute(&pb.Command{Kind: &pb.Command_Register{Register: &pb.Registration{
-		Cell: cell, Platform: cell[:2], AwaitsSchedule: true, AnnouncesContactReport: true, Agent: &pb.Agent{DiskId: generation, BootId: generation, StorageBytes: 1 << 40},
+		Cell: cell, Platform: cell[:2], AwaitsSchedule: true, AnnouncesContactReport: true, Agent: &pb.Agent{DiskId: generation, BootId: generation, StorageBytes: 1 << 40, MemoryBytes: 1e9},
 	}}}, pb.Refusal_REFUSAL_NONE)
 	g.planner.RecordLinkStatus(g.now, cell, liveness.LinkStatus{})
 	g.advance(250)
@@ -208,4 +208,16 @@ func TestDrainAtContactDoesNotRecallAJobThatBackfillHasStarted(t *testing.T) {
 	if task := g.state.Task(id); task.Epoch != 1 || ledger.AwaitsStart(task, g.now) {
 		t.Errorf("task = %v, expected a job that has begun under epoch=1", task)
 	}
+}
+
+func TestClaimFitsInTheMemoryOfAJobThatHasEndedInTheGap(t *testing.T) {
+	useMostMemory := func(spec *pb.Spec) { spec.MemoryBytes = 6e8 }
+	g := newGapTest(t, 2, useMostMemory)
+	ended := &pb.Instance{TaskId: g.submit(g.getPartner(), useMostMemory), Epoch: 1}
+	g.enterGap()
+	g.endGap()
+
+	g.returnCell(g.getPartner(), &pb.ContactReport{Claims: []*pb.ClaimReport{g.newClaim(3)}, Ended: []*pb.Instance{ended}})
+
+	g.expectInstance(g.getPartner(), 3)
 }

@@ -42,3 +42,15 @@ func TestRestoreKeepsTheCheckpointIfTheResultIsNotCopied(t *testing.T) {
 		expectEqual(t, "a request remains", slices.ContainsFunc(object.Replicas, func(replica *pb.Replica) bool { return replica.FetchingResult != nil }), false)
 	}
 }
+
+func TestResultThatARestoreHasNotAdoptedIsCollected(t *testing.T) {
+	s, task := newRestoredShard(t, 1)
+	offer := &pb.Report{Cell: task.Cell, Kind: &pb.Report_JobEnd{JobEnd: &pb.JobEndReport{Instance: &pb.Instance{TaskId: task.Id, Epoch: 1}}}}
+	expectEqual(t, "refusal of the offer", s.tryCommand(&pb.Command{Kind: &pb.Command_Report{Report: offer}}).Refusal, pb.Refusal_REFUSAL_CONFLICT)
+	s.sendInventories(newStoredCheckpoint(task, 1, 1, 1), newStoredResult(task, 1, 2, 2, &pb.StoredExit{}))
+
+	s.execute(newFinishCommand(true))
+
+	expectEqual(t, "is collecting", ledger.IsCollecting(s.tasks["job"]), true)
+	expectEqual(t, "cell", s.tasks["job"].Cell, task.Cell)
+}
