@@ -77,6 +77,7 @@ that the code had when they were written. Packages are below `internal/`, except
 | Starting and saving jobs out of contact | [dispatch](dispatch.md) | `planner/gaps`, `agent/core` | Current |
 | Pipeline stages out of contact | [stages-on-board](stages-on-board.md) | `ledger`, `planner`, `agent/core` | Current |
 | Resumption and handoff out of contact | [grants-on-board](grants-on-board.md) | `ledger`, `planner`, `agent/core` | Current |
+| What resolves a dispatch, and what a fence ends | [dispatch-reports](dispatch-reports.md) | `planner`, `planner/liveness`, `agent/core` | Current |
 | What a version continues | [version-ancestry](version-ancestry.md) | `ledger`, `planner`, `agent/core` | Current |
 | Exits in a restore | [restored-exits](restored-exits.md) | `planner/lifecycle`, `planner/replication` | Current |
 | One connection a cell, or one relay a platform | [agent-connections](agent-connections.md) | `shard` | Current |
@@ -675,3 +676,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A max_duration of 0 meant no limit | [bug-zero-max-duration](bug-zero-max-duration.md) |
 | During an upgrade, an input of many files stalled its task | [bug-relay-stalls-on-many-files](bug-relay-stalls-on-many-files.md) |
 | An interrupted relay asked again for each finished file | [bug-interrupted-relay-stalls](bug-interrupted-relay-stalls.md) |
+| A drain of a partner discarded the job that it had taken over | [bug-partner-loses-replica](bug-partner-loses-replica.md) |
+| The return of a source discarded the job on its partner | [bug-source-overtakes-partner](bug-source-overtakes-partner.md) |
+| The planner acted on a returning cell before its reports | [bug-contact-precedes-reports](bug-contact-precedes-reports.md) |
+| A fence discarded the result and the points that its cell had yet to report | [bug-fence-discards-unreported-work](bug-fence-discards-unreported-work.md) |
+| A restore rejected a job that had succeeded, because another platform was in its gap | [bug-restore-voids-fence](bug-restore-voids-fence.md) |
+| A quarantine discarded a result that its cell could send | [bug-quarantine-discards-result](bug-quarantine-discards-result.md) |
