@@ -41,6 +41,33 @@ func TestPartnerDeliversAResultThatItsSourceHasLost(t *testing.T) {
 	g.expectCollectingFrom(g.getPartner())
 }
 
+func TestPartnerIsAwaitedIfTheSourceReportsItsResultAsLost(t *testing.T) {
+	g := newGapTest(t, 2, expiresInGap)
+	dispatched, _ := g.returnWithOfferedResult()
+	g.returnCell("p0-c0", &pb.ContactReport{Ended: []*pb.Instance{dispatched}})
+
+	g.report(&pb.Report{Cell: "p0-c0", Kind: &pb.Report_Exit{Exit: &pb.ExitReport{Instance: dispatched, Interrupted: true}}}, pb.Refusal_REFUSAL_NONE)
+
+	g.expectCollectingFrom(g.getPartner())
+}
+
+func TestDiskFaultDoesNotRejectAJobWhoseExitMayBeInTransit(t *testing.T) {
+	for slack := int64(second); slack <= 2*second; slack += 50 {
+		d := newDataPlane(t, 2, 2)
+		d.advance(10 * second)
+		id := d.submit("p0-c0", func(spec *pb.Spec) {
+			spec.Duration, spec.MaxDuration, spec.Deadline = 10*second, 10*second, d.now+10*second+slack
+		})
+		d.report(&pb.Report{Cell: "p0-c0", Kind: &pb.Report_Disk{Disk: &pb.DiskReport{Fault: "no space"}}}, pb.Refusal_REFUSAL_NONE)
+
+		d.advance(second)
+
+		if task := d.takeLastRecord(id); task.Status == pb.Status_STATUS_REJECTED {
+			t.Errorf("task with slack=%d = %v, expected it to keep its instance or to restart", slack, task)
+		}
+	}
+}
+
 func TestResultOutlastsAQuarantineUntilItsCellFailsToSend(t *testing.T) {
 	d := newDataPlane(t, 3, 3)
 	id := d.submit("p0-c0", func(spec *pb.Spec) { spec.Duration, spec.MaxDuration = second, second })

@@ -104,14 +104,16 @@ func TestCellReleasesALostInstanceThatAwaitsItsPartner(t *testing.T) {
 }
 
 func TestJobIsNotHandedOffToARevokedPartner(t *testing.T) {
-	h, task, _ := startGrantedJob(t)
+	h, task, schedule := startGrantedJob(t)
 	task.Dispatch.PartnerRevokedAt = 1
+	h.connect(task, schedule.Objects[0])
+	h.disconnect()
 
 	h.degrade()
 
-	h.expectNoOperation(core.OperationReplicate)
-	h.expectNoOperation(core.OperationOffer)
-	h.expectPower(100 * watt)
+	if move := h.cell.FindTask(1).Move; move != nil {
+		t.Errorf("move = %v, expected none", move)
+	}
 }
 
 func TestResultOfAClaimOutlastsADuplicateAgent(t *testing.T) {

@@ -59,8 +59,9 @@ func (l *ledgerChecker) checkCollection(old, task *ledgerpb.Task) {
 	if isCollecting(old) && task.Status == ledgerpb.Status_STATUS_SUCCEEDED {
 		c.counters["results of fenced instances committed"]++
 	}
-	// A record that an exit report or a missing result has fenced names no instance. A new agent lists its results before its cell is connected.
-	if cell := l.cells[old.GetCell()]; ledger.HasJobExited(old) && !isCollecting(old) && task.FencedInstance != nil &&
+	// A record that an exit report or a missing result has fenced does not name that cell. A new agent lists its results before its cell is connected.
+	namesCell := task.FencedInstance != nil && (task.FencedInstance.Cell == old.GetCell() || task.FencedInstance.Partner == old.GetCell())
+	if cell := l.cells[old.GetCell()]; ledger.HasJobExited(old) && !isCollecting(old) && namesCell &&
 		cell.Liveness == ledgerpb.Liveness_LIVENESS_UNREACHABLE && cell.Name != l.restartedCell {
 		c.Failf("%v gives up the result on %s, which is not lost", taskSummary{task}, cell.Name)
 	}

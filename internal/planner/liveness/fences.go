@@ -27,6 +27,9 @@ func (m *Monitor) CompleteTransaction(transaction *ledgerpb.Transaction) {
 		if task.Dispatch.GetResultHolder() != "" && m.collectFromHolder(now, task) {
 			continue
 		}
+		if task.Dispatch.GetPartner() != "" && task.FencedInstance == nil {
+			m.awaitOfferedResult(now, task)
+		}
 		if task.Epoch == 0 || task.Status != ledgerpb.Status_STATUS_REJECTED && (task.FencedInstance == nil || task.Status != ledgerpb.Status_STATUS_PENDING) {
 			continue
 		}
@@ -64,11 +67,23 @@ func (m *Monitor) collectFromHolder(now int64, task *ledgerpb.Task) bool {
 	return true
 }
 
+// awaitOfferedResult names the partner in the fence of task, a new record, if its job has ended and its
+// own cell has no result. That cell may have offered one before it lost its copy.
+func (m *Monitor) awaitOfferedResult(now int64, task *ledgerpb.Task) {
+	old := m.state.Task(task.Id)
+	if ledger.HasJobExited(old) && task.Epoch > old.Epoch && !ledger.IsStarted(task) && m.AwaitsReport(now, ledger.GetPartner(old)) {
+		task.FencedInstance = ledger.ViewFenceFrom(lifecycle.DescribeFence(now, old), ledger.GetPartner(old))
+		if task.FencedInstance != nil {
+			task.FencedInstance.Partner, task.FencedInstance.PartnerEpoch = "", 0
+		}
+	}
+}
+
 // describeFence returns the record for the epoch that follows the one in the ledger, or nil. task is a new record.
 // That of a dispatch names its partner, unless the job's cell has reported that it has not handed the job off.
 func (m *Monitor) describeFence(now int64, task *ledgerpb.Task) *ledgerpb.FencedInstance {
 	old := m.state.Task(task.Id)
-	if fenced := task.FencedInstance; fenced != nil && ledger.IsCollecting(old) && fenced.TaskEpoch > old.Epoch {
+	if fenced := task.FencedInstance; fenced != nil && fenced.TaskEpoch > old.Epoch && (ledger.IsCollecting(old) || fenced.Cell != old.Cell) {
 		return ledger.CopyMessage(fenced)
 	}
 	fenced := lifecycle.DescribeFence(now, old)
@@ -96,7 +111,7 @@ func (m *Monitor) MayReturnWork(now int64, task *ledgerpb.Task, cellName string)
 		return ledger.GetDispatch(task).GetResultHolder() == cellName
 	}
 	cell := m.state.Cell(cellName)
-	return cell != nil && !m.HasReported(now, cellName) && !isGone(cell.Record) && (m.isLinkSuspected(now, cell) || m.mayBeInReset(now, cell, fenced))
+	return cell != nil && !m.HasReported(now, cellName) && (!isGone(cell.Record) || now < fenced.WaitUntil) && (m.isLinkSuspected(now, cell) || m.mayBeInReset(now, cell, fenced))
 }
 
 // AwaitsFencedCell reports whether the waiting task must not start on cell yet, since that would discard what a cell of its fenced

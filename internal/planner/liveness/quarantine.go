@@ -279,8 +279,8 @@ func (m *Monitor) abandonBlockedJob(now int64, task *ledgerpb.Task, cell *ledger
 	if !isDue || !lifecycle.IsConnected(m.state, task.Cell) {
 		return
 	}
-	// A placement ignores the margin of a rejection.
-	if requeued := m.placer.Requeue(now, task, umbrav1.ReasonCode_REASON_CODE_CELL_LOST); !ledger.IsFinished(requeued) || !ledger.HasJobExited(task) {
+	// A task that cannot run again loses nothing by waiting, and the report of its exit may be in transit.
+	if requeued := m.placer.Requeue(now, task, umbrav1.ReasonCode_REASON_CODE_CELL_LOST); !ledger.IsFinished(requeued) {
 		_ = m.committer.CommitTasks(now, requeued)
 	}
 }
