@@ -48,8 +48,14 @@ def check_recovery_points(history: History) -> Violations:
         for old, new in pairwise(revisions):
             # An instance that only collects a result has neither power nor grants.
             dispatch = old.get("dispatch", {})
-            if old["state"] != "TASK_STATE_PENDING" and ("reservation" in old or "lease" in old or "resetEpoch" in dispatch):
-                last_epochs = {get_number(old, "epoch"), get_number(dispatch, "resetEpoch"), get_number(dispatch, "handoffEpoch")}
+            if old["state"] != "TASK_STATE_PENDING" and (
+                "reservation" in old or "lease" in old or "resetEpoch" in dispatch
+            ):
+                last_epochs = {
+                    get_number(old, "epoch"),
+                    get_number(dispatch, "resetEpoch"),
+                    get_number(dispatch, "handoffEpoch"),
+                }
             fenced_epochs = {epoch for epoch in last_epochs if epoch < get_number(new, "epoch")}
             chain = [get_checkpoint_version(new), *list_point_versions(new)]
             if chain != sorted(set(chain)):
