@@ -14,16 +14,36 @@ import (
 // schedule omits. So a cell stores the identity of the ledger that its data belongs to, and no other ledger registers it.
 const IdentityKey = "ledger-id"
 
-// GetLedgerID returns the time of the first registration that the ledger has committed, or 0. A restore keeps it.
-func (s *State) GetLedgerID() int64 {
-	id, _ := strconv.ParseInt(string(s.Setting(IdentityKey).GetValue()), 10, 64) // A missing setting is 0.
-	return id
+// lostIdentityKey is set if the ledger got its id after the restore of a backup without one, and has the time of that restore.
+// Its cells may have stored any earlier id, since the lost period and each other restore of that backup have drawn their own.
+const lostIdentityKey = "ledger-id-lost-at"
+
+// GetLedgerID returns the time of the first transaction that a planner has committed with an identity, or 0. A restore keeps it.
+func (s *State) GetLedgerID() int64 { return s.getTimeSetting(IdentityKey) }
+
+func (s *State) getTimeSetting(key string) int64 {
+	time, _ := strconv.ParseInt(string(s.Setting(key).GetValue()), 10, 64) // A missing setting is 0.
+	return time
 }
 
-// AssignLedgerID makes transaction, a registration, give the ledger an id unless it has one.
+// getLastRestoreTime returns 0 if the ledger was never restored.
+func (s *State) getLastRestoreTime() int64 {
+	report := &umbrav1.RestoreReport{}
+	_ = proto.Unmarshal(s.Setting(RestoreReportKey).GetValue(), report) // Only the planner writes it.
+	return report.RestoreTime.AsTime().UnixMilli()
+}
+
+// AssignLedgerID makes transaction give the ledger an id unless it has one. So only the backup of an earlier release, or of an empty ledger, lacks it.
 func (s *State) AssignLedgerID(transaction *ledgerpb.Transaction) {
-	if s.GetLedgerID() == 0 {
-		transaction.Settings = append(transaction.Settings, &ledgerpb.Setting{Key: IdentityKey, Value: strconv.AppendInt(nil, transaction.Time, 10), Revision: transaction.Sequence})
+	if s.Setting(IdentityKey) != nil {
+		return
+	}
+	addSetting := func(key string, time int64) {
+		transaction.Settings = append(transaction.Settings, &ledgerpb.Setting{Key: key, Value: strconv.AppendInt(nil, time, 10), Revision: transaction.Sequence})
+	}
+	addSetting(IdentityKey, transaction.Time)
+	if restoreTime := s.getLastRestoreTime(); restoreTime != 0 {
+		addSetting(lostIdentityKey, restoreTime)
 	}
 }
 
@@ -33,10 +53,8 @@ func (s *State) CheckLedgerID(cellLedgerID int64) error {
 	if cellLedgerID == 0 || cellLedgerID == id {
 		return nil
 	}
-	// A backup from before the first registration lacks the id, and each of its restores has drawn another.
-	report := &umbrav1.RestoreReport{}
-	_ = proto.Unmarshal(s.Setting(RestoreReportKey).GetValue(), report) // Only the planner writes it.
-	if restoreTime := report.RestoreTime.AsTime().UnixMilli(); cellLedgerID <= restoreTime && (id < cellLedgerID || id >= restoreTime) {
+	// A later id than the ledger's comes from a restore, in the lost period, of a backup without one.
+	if id < cellLedgerID && cellLedgerID <= s.getLastRestoreTime() || cellLedgerID <= s.getTimeSetting(lostIdentityKey) {
 		return nil
 	}
 	return fmt.Errorf("its data belongs to ledger_id=%d, and the shard has ledger_id=%d", cellLedgerID, id)

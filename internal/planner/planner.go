@@ -162,6 +162,7 @@ func (p *Planner) Observe(change *ledger.Change) {
 
 // completeTransaction adds the records that the transaction's tasks imply.
 func (p *Planner) completeTransaction(transaction *ledgerpb.Transaction) {
+	p.state.AssignLedgerID(transaction)
 	p.cancellations.CompleteTransaction(transaction)
 	p.assignDevices(transaction)
 	p.reconcileTransaction(transaction)

@@ -45,3 +45,24 @@ func TestBackupWithoutALedgerIDTakesTheCellsOfItsLostPeriod(t *testing.T) {
 	expectEqual(t, "the ledger has an id", s.state.GetLedgerID() > lostID, true)
 	s.execute(newRegistrationWithLedger(lostID))
 }
+
+func TestRestoredLedgerThatHasRefusedEveryCellStillRefusesThem(t *testing.T) {
+	s := newTestShard(t, 0, 0)
+	firstClusterID := s.now - second
+	s.submit("task", 100, minute, hour)
+
+	s.restore(minute)
+
+	s.expectRefusal(newRegistrationWithLedger(firstClusterID), pb.Refusal_REFUSAL_WRONG_STATE, "another cluster")
+}
+
+func TestCellThatMissesTwoRestoresOfALedgerWithoutAnIDIsTaken(t *testing.T) {
+	s := newTestShard(t, 0, 0)
+	lostID := s.now + second
+	s.restore(minute)
+	s.register("p0-c0", &pb.Agent{})
+
+	s.restore(minute)
+
+	s.execute(newRegistrationWithLedger(lostID))
+}

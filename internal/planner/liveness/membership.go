@@ -86,7 +86,6 @@ func (m *Monitor) connectCell(now int64, registration *ledgerpb.Registration) *l
 			transaction.Settings = []*ledgerpb.Setting{{Key: ledger.NewDiskPrefix + record.Name, Value: strconv.AppendBool(nil, previous != nil), Revision: transaction.Sequence}}
 		}
 	}
-	m.state.AssignLedgerID(transaction)
 	record.Agent = agent
 	if !isFencedForDisk(record) {
 		record.Liveness = liveness
