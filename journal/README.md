@@ -682,3 +682,34 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A fence discarded the result and the points that its cell had yet to report | [bug-fence-discards-unreported-work](bug-fence-discards-unreported-work.md) |
 | A restore rejected a job that had succeeded, because another platform was in its gap | [bug-restore-voids-fence](bug-restore-voids-fence.md) |
 | A quarantine discarded a result that its cell could send | [bug-quarantine-discards-result](bug-quarantine-discards-result.md) |
+| A borrower kept its power above a lowered quota | [bug-borrower-keeps-lowered-quota](bug-borrower-keeps-lowered-quota.md) |
+| Congestion quarantined healthy cells, and never ended | [bug-congestion-discards-results](bug-congestion-discards-results.md) |
+| A cell was "safe to switch off" with the only copy of an ingested file | [bug-drain-ignores-staged-ingest](bug-drain-ignores-staged-ingest.md) |
+| An eviction at contact discarded the points of the gap | [bug-eviction-drops-point](bug-eviction-drops-point.md) |
+| The executor ran other code than was submitted | [bug-executor-runs-other-code](bug-executor-runs-other-code.md) |
+| A failure out of contact discarded the job's confirmed points | [bug-exit-replaces-point](bug-exit-replaces-point.md) |
+| A cell that died in a gap was fenced up to 28 s after it | [bug-gap-counts-as-round-trip](bug-gap-counts-as-round-trip.md) |
+| A disk that recovered in a gap cost its jobs at the next contact | [bug-gap-prolongs-disk-fault](bug-gap-prolongs-disk-fault.md) |
+| A ground replica kept a result from reaching its partner | [bug-ground-replica-blocks-result](bug-ground-replica-blocks-result.md) |
+| A job that was handed off started before its earliest start | [bug-handoff-starts-early](bug-handoff-starts-early.md) |
+| An import from S3 stored the first half of an object twice | [bug-import-ignores-refused-range](bug-import-ignores-refused-range.md) |
+| An import took the image of another architecture | [bug-import-takes-other-platform](bug-import-takes-other-platform.md) |
+| An instance that outlasted another disk of its cell could never commit | [bug-instance-outlasts-other-disk](bug-instance-outlasts-other-disk.md) |
+| After a restore, the ledger identity took foreign cells, or refused its own | [bug-ledger-identity-after-restore](bug-ledger-identity-after-restore.md) |
+| The simulator stopped accepting connections, and the runner failed on a wiped cell | [bug-link-emulator-stops-accepting](bug-link-emulator-stops-accepting.md) |
+| The record of an earlier attempt kept a job from resuming after a reset | [bug-obsolete-exit-record](bug-obsolete-exit-record.md) |
+| Telemetry without a backplane rate stopped all transfers | [bug-omitted-backplane-rate](bug-omitted-backplane-rate.md) |
+| A lowered quota made the leader commit one deferral without end | [bug-quota-repeats-decision](bug-quota-repeats-decision.md) |
+| On a distant link, one refused entry blocked every publication | [bug-refused-entry-blocks-distant-adapter](bug-refused-entry-blocks-distant-adapter.md) |
+| A repeated ingest kept the damaged file | [bug-repeated-ingest-keeps-damage](bug-repeated-ingest-keeps-damage.md) |
+| A requeued first stage crashed the leader | [bug-requeue-crashes-leader](bug-requeue-crashes-leader.md) |
+| `umbra run` cancelled a healthy task, or invited a second run | [bug-run-cancels-its-task](bug-run-cancels-its-task.md) |
+| A stage did not wait for a requeued dependency | [bug-stage-ignores-requeued-dependency](bug-stage-ignores-requeued-dependency.md) |
+| A stage ran outside its platforms | [bug-stage-on-forbidden-platform](bug-stage-on-forbidden-platform.md) |
+| A server with a stalled disk accepted a revoked token | [bug-stalled-disk-keeps-revoked-token](bug-stalled-disk-keeps-revoked-token.md) |
+| A stop that was decided in a gap discarded the work of that gap | [bug-stop-in-gap-discards-work](bug-stop-in-gap-discards-work.md) |
+| The data of a tolerated failure never expired | [bug-tolerated-failure-never-expires](bug-tolerated-failure-never-expires.md) |
+| A job that forbids suspension was suspended and continued | [bug-unsuspendable-job-is-resumed](bug-unsuspendable-job-is-resumed.md) |
+| Waiting results filled the leader's queue of reports | [bug-waiting-results-starve-reports](bug-waiting-results-starve-reports.md) |
+| After a failover, each idle webhook scanned the change feed | [bug-watchers-rescan-feed](bug-watchers-rescan-feed.md) |
+| A stalled TLS handshake leaked a connection of the leader | [bug-webhook-leaks-handshakes](bug-webhook-leaks-handshakes.md) |
