@@ -35,7 +35,7 @@ Its first 4,000 seeds showed three mistakes of the [ancestry rule](version-ances
 
 | Finding | Fix |
 | --- | --- |
-| A rolled-back cell's claim had three copies, and the acknowledged result only two, since the rollback had taken one | A common holder suffices for the earlier version to win |
+| A rolled-back cell's claim had three copies, and the acknowledged result only two, since the rollback had taken one | Copies are no longer compared |
 | That earlier version was ignored if it was a failure | Only a retried failure is |
 | With degraded cells, one copy of a stage passed for proof of its acknowledgement | Two copies, unless the shard has one cell |
 | A version of a granted epoch passed for a lost requeue | [bug-restore-requeues-granted-epoch](bug-restore-requeues-granted-epoch.md) |

@@ -28,7 +28,9 @@ The boot ID replaced a random ID for each start: no process starts an epoch twic
 - A stage that began on board names the digests of the results that it has read, until one of its versions is acknowledged.
 
 The first plan was to take the newest version's branch in every restore. That is wrong if a rolled-back disk has captured it: it would replace the acknowledged
-versions of the grant's first use. So a label says whether its claim was undecided, and such a version yields to an earlier one with more copies.
+versions of the grant's first use. So a label names its cell if its claim was undecided. Such a version yields to an earlier one of another branch that
+any other cell holds, unless its own cell has deleted its resume point, which proves an acknowledgement. Two earlier rules compared numbers of copies. Each lost an acknowledged
+result in about one of 1,000 restore seeds: rollbacks take copies away, and a holder in a gap keeps a version that was replaced.
 
 Requiring every producer's success in a restore was wrong too, since a producer may have expired since the backup. A blocked stage copies nothing, so a
 second holder proves that the lost history had unblocked it.
@@ -39,7 +41,8 @@ The epoch in `Dispatch.producers` stays. It tells the cell which instance to wai
 
 About 20 bytes in each record of a version with data, and 15 more for each restart since the last acknowledgement. A stage on board adds about 40 for each producer.
 A version of 0.4.0 has no ancestry, and is admitted by the earlier tests alone.
-A restore may drop the work of a claim that the live ledger would have adopted, if an earlier version of another branch has more copies.
+A restore may drop the work of a claim that the live ledger would have adopted, if another cell holds an earlier version of another branch.
+If a claim began from nothing, a restore cannot see its acknowledgement, and prefers such a version too.
 
 ## Checks
 

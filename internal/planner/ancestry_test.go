@@ -118,7 +118,7 @@ func TestRestoreIgnoresAClaimThatDoesNotContinueACopiedVersion(t *testing.T) {
 			t.Run(name, func(t *testing.T) {
 				s, task := newRestoredShard(t, 1)
 				acknowledged, claimed := withAncestry(newStoredCheckpoint(task, 2, 10, 1), 1, nil), withAncestry(newStoredResult(task, 2, 90, 1, &pb.StoredExit{}), 2, nil)
-				acknowledged.Exit, claimed.Checkpoint.Ancestry.IsClaimed = exit, true
+				acknowledged.Exit, claimed.Checkpoint.Ancestry.ClaimingCell = exit, restoredCells[0]
 
 				// The disk of the first cell is from before that acknowledgement.
 				s.sendInventory(restoredCells[0], &pb.InventoryReport{Versions: []*pb.StoredVersion{claimed}})
@@ -133,6 +133,25 @@ func TestRestoreIgnoresAClaimThatDoesNotContinueACopiedVersion(t *testing.T) {
 				s.expectVersion("resume point", ledger.GetResumePoint(s.tasks["job"]), 2, 10)
 			})
 		}
+	}
+}
+
+func TestRestorePrefersAClaimOnlyIfItsCellHasLearnedOfItsAcknowledgement(t *testing.T) {
+	for hasDeletedResumePoint, expectedEpoch := range map[bool]uint64{false: 1, true: 2} {
+		s, task := newRestoredShard(t, 1)
+		resumePoint, other := withAncestry(newStoredCheckpoint(task, 1, 4, 1), 1, nil), withAncestry(newStoredResult(task, 1, 6, 2, &pb.StoredExit{}), 1, nil)
+		claimed := withAncestry(newStoredResult(task, 2, 90, 2, &pb.StoredExit{}), 2, resumePoint)
+		claimed.Checkpoint.Ancestry.ClaimingCell = restoredCells[0]
+		ownVersions := []*pb.StoredVersion{claimed}
+		if !hasDeletedResumePoint {
+			ownVersions = append(ownVersions, resumePoint)
+		}
+
+		s.sendInventory(restoredCells[0], &pb.InventoryReport{Versions: ownVersions})
+		s.sendInventory(restoredCells[1], &pb.InventoryReport{Versions: []*pb.StoredVersion{claimed}})
+		s.sendInventory(restoredCells[2], &pb.InventoryReport{Versions: []*pb.StoredVersion{other, claimed}})
+
+		expectEqual(t, "epoch of the result", s.tasks["job"].Checkpoint.GetContent().GetEpoch(), expectedEpoch)
 	}
 }
 

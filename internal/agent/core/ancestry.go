@@ -34,6 +34,7 @@ func (c *Cell) newAncestry(start *Operation) *ledgerpb.Ancestry {
 			}
 		}
 	}
+	ancestry.ClaimingCell = c.config.Name // describeAncestry clears it outside a claim.
 	ancestry.Executions = append(slices.Clip(ancestry.Executions), &ledgerpb.Execution{Epoch: task.Epoch, BootId: c.config.BootID})
 	for _, id := range slices.Sorted(maps.Keys(start.ProducerResults)) {
 		ancestry.ProducerResults = append(slices.Clip(ancestry.ProducerResults), &ledgerpb.ProducerResult{TaskId: id, ResultTree: start.ProducerResults[id].GetResultTree()})
@@ -48,7 +49,9 @@ func (j *job) describeAncestry(sequence uint64) *ledgerpb.Ancestry {
 		return nil
 	}
 	ancestry := ledger.CopyMessage(j.ancestry)
-	ancestry.IsClaimed, ancestry.Executions = j.claim != nil, slices.Clone(ancestry.Executions)
+	if ancestry.Executions = slices.Clone(ancestry.Executions); j.claim == nil {
+		ancestry.ClaimingCell = ""
+	}
 	own := &ancestry.Executions[len(ancestry.Executions)-1]
 	*own = &ledgerpb.Execution{Epoch: (*own).Epoch, BootId: (*own).BootId, Sequence: sequence}
 	// The schedule may show the checkpoint of another execution of a granted epoch.

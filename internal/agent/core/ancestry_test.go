@@ -59,7 +59,7 @@ func TestClaimedInstanceContinuesOnlyWhatItHasRestored(t *testing.T) {
 	h.waitForCapture()
 
 	capture := h.findOperation(core.OperationCapture)
-	expected := &pb.Ancestry{IsClaimed: true, Executions: []*pb.Execution{{Epoch: 2, BootId: 7, Sequence: capture.Content.Sequence}}}
+	expected := &pb.Ancestry{ClaimingCell: self, Executions: []*pb.Execution{{Epoch: 2, BootId: 7, Sequence: capture.Content.Sequence}}}
 	if capture.OutputCount != 0 || !proto.Equal(capture.Ancestry, expected) {
 		t.Errorf("capture has output_count=%d and the ancestry {%v}, expected 0 and {%v}", capture.OutputCount, capture.Ancestry, expected)
 	}

@@ -33,8 +33,8 @@ type Ancestry struct {
 	Executions []*Execution `protobuf:"bytes,3,rep,name=executions,proto3" json:"executions,omitempty"`
 	// For a stage that began on board, until a version of it is acknowledged: the results from which it started, in order of task_id.
 	ProducerResults []*ProducerResult `protobuf:"bytes,4,rep,name=producer_results,json=producerResults,proto3" json:"producer_results,omitempty"`
-	// The version was captured under a claim that the ledger had not adopted, as far as its cell knew.
-	IsClaimed     bool `protobuf:"varint,5,opt,name=is_claimed,json=isClaimed,proto3" json:"is_claimed,omitempty"`
+	// The cell that captured the version, if it did so under a claim that it did not know to be adopted.
+	ClaimingCell  string `protobuf:"bytes,6,opt,name=claiming_cell,json=claimingCell,proto3" json:"claiming_cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -97,11 +97,11 @@ func (x *Ancestry) GetProducerResults() []*ProducerResult {
 	return nil
 }
 
-func (x *Ancestry) GetIsClaimed() bool {
+func (x *Ancestry) GetClaimingCell() string {
 	if x != nil {
-		return x.IsClaimed
+		return x.ClaimingCell
 	}
-	return false
+	return ""
 }
 
 // Execution is one start of a task's job. A cell with a rolled-back disk may start a granted epoch twice, but no process does.
@@ -225,16 +225,15 @@ var File_ledger_ledgerpb_ancestry_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_ancestry_proto_rawDesc = "" +
 	"\n" +
-	"\x1eledger/ledgerpb/ancestry.proto\x12\fumbra.ledger\"\x8f\x02\n" +
+	"\x1eledger/ledgerpb/ancestry.proto\x12\fumbra.ledger\"\x95\x02\n" +
 	"\bAncestry\x12-\n" +
 	"\x12acknowledged_epoch\x18\x01 \x01(\x04R\x11acknowledgedEpoch\x123\n" +
 	"\x15acknowledged_sequence\x18\x02 \x01(\x04R\x14acknowledgedSequence\x127\n" +
 	"\n" +
 	"executions\x18\x03 \x03(\v2\x17.umbra.ledger.ExecutionR\n" +
 	"executions\x12G\n" +
-	"\x10producer_results\x18\x04 \x03(\v2\x1c.umbra.ledger.ProducerResultR\x0fproducerResults\x12\x1d\n" +
-	"\n" +
-	"is_claimed\x18\x05 \x01(\bR\tisClaimed\"V\n" +
+	"\x10producer_results\x18\x04 \x03(\v2\x1c.umbra.ledger.ProducerResultR\x0fproducerResults\x12#\n" +
+	"\rclaiming_cell\x18\x06 \x01(\tR\fclaimingCell\"V\n" +
 	"\tExecution\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x1a\n" +

@@ -32,20 +32,30 @@ func (m *Manager) hasCancelledProducer(version *ledgerpb.Checkpoint) bool {
 	})
 }
 
-// isRefutedClaim reports whether nothing in versions shows the adoption of the claim under which claimed was captured, and an
-// earlier version on another branch may have been acknowledged. A rollback has cost that version one copy.
-// A holder of both has not learned of an acknowledgement of claimed.
+// isRefutedClaim reports whether claimed was captured under a claim whose adoption versions do not show, and an earlier version
+// of another branch may have been acknowledged. Rollbacks may have left one copy of that, but not on the claiming cell.
 func (m *Manager) isRefutedClaim(task *ledgerpb.Task, claimed *ledgerpb.ListedVersion, versions []*ledgerpb.ListedVersion) bool {
-	ancestry := claimed.Checkpoint.Ancestry
-	if !ancestry.GetIsClaimed() || slices.ContainsFunc(versions, func(other *ledgerpb.ListedVersion) bool {
-		return other.Checkpoint.Ancestry != nil && !other.Checkpoint.Ancestry.IsClaimed && ledger.ContinuesVersion(other.Checkpoint, claimed.Checkpoint)
-	}) {
+	cellName := claimed.Checkpoint.Ancestry.GetClaimingCell()
+	if cellName == "" || showsAdoption(claimed, versions) {
 		return false
 	}
 	return slices.ContainsFunc(versions[:slices.Index(versions, claimed)], func(earlier *ledgerpb.ListedVersion) bool {
-		mayBeAcknowledged := countCopies(earlier) > countCopies(claimed) || countCopies(earlier) > 1 && haveCommonHolder(earlier, claimed)
+		isCopied := slices.ContainsFunc(earlier.Holders, func(holder *ledgerpb.Replica) bool { return holder.Cell != cellName })
 		isRetried := isFailure(earlier.Exit) && (!isClassifiable(earlier) || !m.classifyResult(task, earlier).IsFinal())
-		return mayBeAcknowledged && !isRetried && !ledger.ContinuesCheckpoint(claimed.Checkpoint, earlier.Checkpoint)
+		return isCopied && !isRetried && !ledger.ContinuesCheckpoint(claimed.Checkpoint, earlier.Checkpoint)
+	})
+}
+
+// showsAdoption reports whether a version from outside any claim continues claimed, or the
+// claiming cell has deleted the version that it had restored, as it does after an acknowledgement.
+func showsAdoption(claimed *ledgerpb.ListedVersion, versions []*ledgerpb.ListedVersion) bool {
+	ancestry := claimed.Checkpoint.Ancestry
+	oldestIndex := slices.IndexFunc(versions, func(version *ledgerpb.ListedVersion) bool {
+		return ledger.FindReplica(&ledgerpb.Object{Replicas: version.Holders}, ancestry.ClaimingCell) != nil
+	})
+	isAcknowledged := len(ancestry.Executions) > 1 && countCopies(claimed) > 1 && oldestIndex >= 0 && versions[oldestIndex] == claimed
+	return isAcknowledged || slices.ContainsFunc(versions, func(other *ledgerpb.ListedVersion) bool {
+		return other.Checkpoint.Ancestry != nil && other.Checkpoint.Ancestry.ClaimingCell == "" && ledger.ContinuesVersion(other.Checkpoint, claimed.Checkpoint)
 	})
 }
 
