@@ -93,6 +93,9 @@ That target is therefore not shown to be met. At 700 ms each separate agent made
 In the third run of the last row, 19 of 1,920 tasks had a new epoch without a move, or the reason `CELL_LOST`. The agent had been without its sensor for 12 s, before the gap, while further fleets started on its cores. That is the likely cause, but the
 tasks' histories were not kept. The other eight runs and the four repetitions had none.
 
+That outage was later injected alone, under 1,920 jobs, and fenced none: neither 12 s of a stopped simulator nor 12 s without one agent's sensor, once each before and after [the queue of transfers](transfer-queue.md).
+Up to 515 jobs moved, as they should. The outage followed by a gap was not tried, so the 19 remain unexplained. Congestion did cause [spurious fences](bug-congestion-discards-results.md), which are fixed.
+
 **What the idle bytes are.** The rows' connection counts separate two terms. A certificate check opens a TLS connection about every 45 s, for about 3 kB, which is 8.5 kb/s for 16 agents. The rest is heartbeats of about 140 bytes each, of which 126 are
 the headers of TCP, IP and TLS and the acknowledgement of the reply: 38 kb/s at 50 ms, and 17.5 at 700 ms.
 

@@ -26,6 +26,18 @@ each waiting version open: in the mission, exited jobs free their power, so abou
 
 ## Measurements
 
+Alternating runs on six cores of a busy host, with the tests that found the bugs:
+
+| Case | Before | After |
+| --- | --- | --- |
+| 960 results on a backplane of 1 Mb/s | 14, 15 and 14 cells quarantined; 261, 14 and 217 jobs repeated when the test stopped | All succeed after 19 s, three times, and no copy fails |
+| Results a second, of 20, from 60 to 90 s after an outage of a crosslink of 1 Mb/s | 0.7, 0.1, 0.0 | 20.0 three times |
+| A cell on that backplane loses the servers for 30 s | Fenced after 8 s, three times | Never fenced |
+| 7,680 results wait, under a starved leader: queued reports | 92,000, 130,000, 75,000 | 8,200, 6,600, 3,300; 1,900 with the bound on reports of slow copies |
+| One of three cells accepts no transfer, but sends heartbeats | Not quarantined within 60 s, twice | Quarantined after 38 and 56 s, and no other cell |
+
+The queue and its timeouts alone fixed the first three rows, before reports merged or the planner knew of congestion.
+
 An evacuation of 60 jobs of 20 MB, with a wire time of 24 s, took 29.34, 29.41 and 29.45 s before, and 29.51, 29.45 and 29.49 s after, in alternating runs on six cores of a busy host.
 That is 1.23 times the wire time. The longest pause was 1.3 to 1.5 s in both.
 
