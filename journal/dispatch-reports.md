@@ -15,8 +15,9 @@ A session begins with one `ContactReport`: starts, ends, claims, and the points 
 | The claim of a partner | Decided at once | Waiting for the source too. Its release is durable, and it may never return. |
 | Replacing a partner | Revoke it, and release its replica once the job's cell has acknowledged that | Waiting for the partner too. A source that has reported no release has made no handoff, and one that has restarted waits for the partner anyway. |
 
-Two mistakes in the first version, both found by the simulation. The release was created when a record arrived, so the obsolete claim of a rolled-back disk hid it, and the new process started the lost epoch.
-And the original process of a cell that a duplicate had replaced released a job whose result it had.
+The simulation found four mistakes in the first version. The release was created when a record arrived, so the obsolete claim of a rolled-back disk hid it, and the new process started the lost epoch.
+And the original process of a cell that a duplicate had replaced released a job whose result it had. A refused claim ran on for a round trip, and deleted the point that it had just reported.
+A claim that arrived after its process had died was adopted, and the next process ran the finished job again; no agent now starts a job that the ledger shows as exited.
 
 ## A fence ends the right to commit, not the work
 
@@ -46,4 +47,5 @@ A cell that registers another disk is taken to have lost the first.
 ## Checks that changed
 
 A point may now come from the last instance or its grants after their fence, and a collecting instance may be on the partner. The checkers of the simulation, of `history` and of the audit
-derive those epochs and cells from the earlier revisions, and still refuse a point once another instance has started. `models/dispatch.pml` has four more mechanisms, each with a variant that fails.
+derive those epochs and cells from the earlier revisions, and still refuse a point once another instance has started. The simulation no longer counts a corrupt result as saved, nor the collection of a later claim as a result given up.
+`models/dispatch.pml` has four more mechanisms, each with a variant that fails.

@@ -30,6 +30,17 @@ func TestSourceDeliversAResultThatItsPartnerHasLost(t *testing.T) {
 	g.expectCollectingFrom("p0-c0")
 }
 
+func TestSourceDeliversAResultThatTheAdoptedPartnerReportsAsMissing(t *testing.T) {
+	g := newGapTest(t, 2, expiresInGap)
+	dispatched, claim := g.returnWithOfferedResult()
+	g.returnCell(g.getPartner(), &pb.ContactReport{Claims: []*pb.ClaimReport{claim}})
+	g.returnCell("p0-c0", &pb.ContactReport{Ended: []*pb.Instance{dispatched}})
+
+	g.reportMissingResult()
+
+	g.expectCollectingFrom("p0-c0")
+}
+
 func TestPartnerDeliversAResultThatItsSourceHasLost(t *testing.T) {
 	g := newGapTest(t, 2, expiresInGap)
 	dispatched, claim := g.returnWithOfferedResult()

@@ -142,12 +142,13 @@ func (j *job) hasCollectableResult() bool {
 // isClaimLost reports whether the job has a claim without an instance, and will not start one.
 func (j *job) isClaimLost() bool { return !j.claim.mayRun && j.phase != phaseExited }
 
-// describeClaim returns the report of the job's claim.
+// describeClaim returns the report of the job's claim, which the caller sends.
 func (j *job) describeClaim() *ledgerpb.ClaimReport {
 	cl := j.claim
 	report := &ledgerpb.ClaimReport{Claim: cl.Claim, HasJobEnded: j.phase == phaseExited && !j.isLive() || j.hasEnded, IsLost: j.isClaimLost()}
 	if !j.holdsSuccess() {
 		report.LastPoint = j.findSavedPoint(cl.Epoch)
+		j.keepReportedPoint(report.LastPoint.GetCheckpoint().GetContent())
 	}
 	report.WorkDone = max(j.workDone, j.exit.GetWorkDone(), report.LastPoint.GetCheckpoint().GetWorkDone(), cl.ResumePoint.GetCheckpoint().GetWorkDone())
 	return report

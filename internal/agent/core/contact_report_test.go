@@ -143,3 +143,29 @@ func TestObsoleteClaimDoesNotLetALostEpochStartAgain(t *testing.T) {
 		t.Errorf("report = %v, expected the release of epoch 4", report)
 	}
 }
+
+func TestJobThatTheLedgerShowsAsExitedIsNotStarted(t *testing.T) {
+	task := newTask(1, 100*watt, hour)
+	task.Phase = pb.Phase_PHASE_EXITED
+
+	h := newHarness(t, task, newObject(1, nil))
+
+	h.expectNoOperation(core.OperationStart)
+	takeReport(h, (*pb.Report).GetMissingResult)
+}
+
+func TestLaterPointsDoNotDeleteThePointOfAReportedClaim(t *testing.T) {
+	h, task, object := resumeAfterReset(t)
+	h.saveLocalPoint(2)
+	reported := h.register(task, object).Claims[0].LastPoint.Checkpoint.Content
+
+	for range 3 {
+		h.cell.RequestLocalPoint(1, 2)
+		h.disconnect()
+		h.elapse(second)
+		if obsolete := h.findOperation(core.OperationCapture).Obsolete; proto.Equal(obsolete, reported) {
+			t.Fatalf("a capture deletes the reported point %v", reported)
+		}
+		h.capture(core.PurposePeriodic)
+	}
+}

@@ -282,7 +282,7 @@ func (c *Cell) advanceAbsentJob(j *job) {
 	case j.task == nil:
 		j.isObsolete = !j.hasRecord
 	case ledger.IsEvicted(j.task):
-	case ledger.IsCollecting(j.task):
+	case c.isOwner(j) && ledger.HasJobExited(j.task): // A delayed report of an earlier process may have ended the job.
 		c.reportMissingResult(j)
 	case c.isOwner(j) && !c.isStartDue(j):
 		c.stageInputs(j)

@@ -64,6 +64,16 @@ func (c *Cell) chooseOnboardPoint(j *job) bool {
 	return true
 }
 
+// keepReportedPoint keeps later points from deleting content, which may be nil, since the ledger may record it.
+func (j *job) keepReportedPoint(content *ledgerpb.Content) {
+	if content != nil && j.commit != nil && j.commit.content == content {
+		j.commit.wasReported = true
+	}
+	if j.onboard.replaced == content {
+		j.onboard.replaced = nil
+	}
+}
+
 // hasStorageForOnboardPoints reports whether the storage that nothing has reserved holds the points of candidate, besides those of the jobs that use it already.
 func (c *Cell) hasStorageForOnboardPoints(candidate *job) bool {
 	capacity := c.recordedAgent.GetStorageBytes()

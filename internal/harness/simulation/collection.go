@@ -61,7 +61,9 @@ func (l *ledgerChecker) checkCollection(old, task *ledgerpb.Task) {
 	}
 	// A record that an exit report or a missing result has fenced does not name that cell. A new agent lists its results before its cell is connected.
 	namesCell := task.FencedInstance != nil && (task.FencedInstance.Cell == old.GetCell() || task.FencedInstance.Partner == old.GetCell())
-	if cell := l.cells[old.GetCell()]; ledger.HasJobExited(old) && !isCollecting(old) && namesCell &&
+	// A later instance has succeeded under a claim, after the cell had lost the reported result.
+	collectsClaim := isCollecting(task) && l.findDisk(task.Cell).exits[task.Id].GetClaim().GetEpoch() > old.GetEpoch()
+	if cell := l.cells[old.GetCell()]; ledger.HasJobExited(old) && !isCollecting(old) && namesCell && !collectsClaim &&
 		cell.Liveness == ledgerpb.Liveness_LIVENESS_UNREACHABLE && cell.Name != l.restartedCell {
 		c.Failf("%v gives up the result on %s, which is not lost", taskSummary{task}, cell.Name)
 	}

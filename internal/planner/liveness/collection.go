@@ -160,16 +160,16 @@ func (m *Monitor) isLinkSuspected(now int64, cell *ledger.Cell) bool {
 		cell.Record.Liveness == ledgerpb.Liveness_LIVENESS_UNREACHABLE && !m.hasFailedAlone(now, cell, link)
 }
 
-// RecordMissingResult returns a collecting task to the backlog, or rejects it. The other cell of its dispatch may still have the result.
+// RecordMissingResult returns a task whose cell lacks its result to the backlog, or rejects it. The other cell of its dispatch may still have the result.
 func (m *Monitor) RecordMissingResult(now int64, cellName string, report *ledgerpb.MissingResultReport) *ledgerpb.Result {
 	old, refusal := m.committer.FindInstance(cellName, &ledgerpb.Instance{TaskId: report.GetTaskId(), Epoch: report.GetEpoch()})
-	if !ledger.IsCollecting(old) {
+	if !ledger.HasJobExited(old) {
 		return cmp.Or(refusal, commit.EmptyResult)
 	}
 	task := lifecycle.CopyTask(old)
 	lifecycle.ReleaseCell(now, task)
-	fenced := old.FencedInstance
-	if task.FencedInstance = ledger.ViewFenceFrom(task.FencedInstance, fenced.Partner); task.FencedInstance != nil {
+	fenced := task.FencedInstance
+	if task.FencedInstance = ledger.ViewFenceFrom(fenced, fenced.Partner); task.FencedInstance != nil {
 		task.FencedInstance.Partner, task.FencedInstance.PartnerEpoch = "", 0
 	}
 	m.placer.DecideOrRejectWithCause(now, task, getRejectionCause(fenced).OrElse(lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_CELL_LOST}))
