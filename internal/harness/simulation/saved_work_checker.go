@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -148,7 +147,11 @@ func (l *ledgerChecker) checkSavedWork() {
 		if record := l.cells[work.cell.name]; record.GetLiveness() != ledgerpb.Liveness_LIVENESS_CONNECTED || !work.cell.isSynchronized() {
 			return false
 		}
-		l.reportDiscard(work, ends[index])
+		if end := ends[index]; !l.mayRecompute(work, end) {
+			l.cluster.Failf("saved work: %s has returned with the %s that it saved under epoch %d at %v, but at %v the ledger committed %v",
+				work.cell.name, work.getKind(), work.epoch, work.savedAt, end.committedAt, taskSummary{end.task})
+		}
+		l.cluster.counters["saved work recomputed: "+work.getKind()]++
 		return true
 	})
 }
@@ -230,19 +233,4 @@ func computePromisedWait(work *savedWork, end *instanceEnd) int64 {
 	}
 	runTime := (min(workDone, ledger.ComputeTotalWork(end.task)) - fallback.GetWorkDone()) / end.task.Spec.Power
 	return min(4*runTime, 5*60_000, (lifecycle.ComputeRestartExpiry(end.task, fallback)-end.fencedAt)/2)
-}
-
-func (l *ledgerChecker) reportDiscard(work *savedWork, end *instanceEnd) {
-	if l.mayRecompute(work, end) {
-		l.cluster.counters["saved work recomputed: "+work.getKind()]++
-		return
-	}
-	outcome := end.task.Status.String()
-	if ledger.IsStarted(end.task) && end.task.Epoch == ledger.GetGrantedEpoch(end.old, end.task.Cell) {
-		outcome = "ADOPTED"
-	}
-	class := fmt.Sprintf("discarded %s: %s gap=%t claimed=%t saved_first=%t %v quarantined=%t", work.getKind(), outcome, end.cells[work.cell.name].IsSilentSinceGap, work.epoch != work.dispatchedEpoch,
-		work.savedAt <= end.committedAt, end.cells[work.cell.name].GetLiveness(), end.cells[work.cell.name].GetQuarantine() != nil)
-	l.cluster.counters[class]++
-	l.cluster.Logf("%s: %s saved it under epoch %d at %v, and at %v the ledger committed %v", class, work.cell.name, work.epoch, work.savedAt, end.committedAt, taskSummary{end.task})
 }
