@@ -87,11 +87,11 @@ func (j *job) findUnrecordedPoint() *ledgerpb.CheckpointReport {
 }
 
 // ListSavedPoints returns the value of Registration.Points: the last points of the instances that have
-// failed or that an earlier process has lost. The point of a claimed epoch follows the adoption of its claim.
+// failed or that an earlier process has lost. The ledger may have adopted the claim of a lost one.
 func (c *Cell) ListSavedPoints() (points []*ledgerpb.CheckpointReport) {
 	for _, j := range c.jobs.all {
 		epoch := j.savedPoint.GetInstance().GetEpoch()
-		if j.savedPoint != nil && epoch != j.claim.getRecord().GetEpoch() && (epoch != j.epoch || !j.isLive() && !j.holdsSuccess()) {
+		if j.savedPoint != nil && (epoch != j.epoch || !j.isLive() && !j.holdsSuccess()) {
 			points = append(points, j.savedPoint)
 		}
 	}

@@ -159,3 +159,15 @@ func TestPointOfADeletedObjectIsNotReported(t *testing.T) {
 		t.Errorf("points = %v, expected none", points)
 	}
 }
+
+func TestRegistrationListsThePointOfALostClaim(t *testing.T) {
+	_, _, schedule := startGrantedJob(t)
+	h := newDisconnectedHarness(t, core.Config{Schedule: schedule})
+	h.complete(core.OperationSync, core.Result{})
+	h.complete(core.OperationStart, core.Result{})
+	h.saveLocalPoint(2)
+
+	if points := h.restart(nil).cell.ListSavedPoints(); len(points) != 1 || points[0].Instance.Epoch != 2 {
+		t.Errorf("points = %v, expected that of epoch 2, which the ledger may have adopted", points)
+	}
+}

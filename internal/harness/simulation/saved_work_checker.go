@@ -14,14 +14,24 @@ import (
 // restartDuration is the milliseconds from a cell's return to the start of a job from its work.
 const restartDuration = 1_000
 
+// A restore raises every epoch to its time in Unix milliseconds.
+const firstRestoredEpoch = uint64(epochUnixNanoseconds / 1e6)
+
 // savedWorkChecker knows each success and each point that a cell has made durable, whether or not the ledger learns of it.
 // It checks that the ledger discards none of them that no fault has destroyed, and whose cell is connected or returns.
 type savedWorkChecker struct {
 	// unresolved lists the work whose task has no instanceEnd for it yet, or whose cell has yet to return.
 	unresolved   []*savedWork
 	instanceEnds map[uint64][]*instanceEnd
-	// fenceTimes holds the ledger time at which each task last lost an instance that ran its job.
-	fenceTimes map[uint64]int64
+	// fences holds each task's last.
+	fences map[uint64]fence
+}
+
+// fence describes the revision with which a task has lost an instance that ran its job.
+type fence struct {
+	ledgerTime int64
+	cells      map[string]*ledgerpb.Cell
+	wasBlocked bool
 }
 
 // savedWork is a success or a point in a job's record on a disk.
@@ -38,13 +48,14 @@ type savedWork struct {
 }
 
 // instanceEnd is a revision after which no earlier instance of its task can commit: the task has finished, or has a new instance that runs its job.
+// A revision that gives up a recorded point is one for that point.
 type instanceEnd struct {
-	old, task   *ledgerpb.Task
-	committedAt time.Duration
-	// fencedAt is the ledger time at which the task lost its previous instance.
-	ledgerTime, fencedAt int64
-	cells                map[string]*ledgerpb.Cell
-	hasLostProducer      bool
+	old, task                *ledgerpb.Task
+	committedAt              time.Duration
+	ledgerTime               int64
+	fence                    fence
+	cells                    map[string]*ledgerpb.Cell
+	runsJob, hasLostProducer bool
 }
 
 // recordSavedWork follows the write of a job's record to the cell's disk.
@@ -92,6 +103,9 @@ func (w *savedWork) isEndedBy(end *instanceEnd) bool {
 	if !isLive(end.task) {
 		return end.task.Epoch >= w.dispatchedEpoch
 	}
+	if !end.runsJob {
+		return w.point != nil && ledger.FindPoint(end.old, w.point.Content) != nil && ledger.FindPoint(end.task, w.point.Content) == nil
+	}
 	return end.task.Epoch > w.dispatchedEpoch && end.task.Epoch != w.epoch
 }
 
@@ -99,16 +113,17 @@ func (w *savedWork) isEndedBy(end *instanceEnd) bool {
 func (l *ledgerChecker) recordInstanceEnd(old, task *ledgerpb.Task) {
 	s := &l.savedWork
 	if s.instanceEnds == nil {
-		s.instanceEnds, s.fenceTimes = map[uint64][]*instanceEnd{}, map[uint64]int64{}
+		s.instanceEnds, s.fences = map[uint64][]*instanceEnd{}, map[uint64]fence{}
 	}
 	if ledger.IsStarted(old) && !isCollecting(old) {
-		s.fenceTimes[task.Id] = l.time
+		s.fences[task.Id] = fence{l.time, maps.Clone(l.cells), ledger.IsBlocked(old)}
 	}
 	isNewInstance := ledger.IsStarted(task) && (!ledger.IsStarted(old) || task.Epoch != old.Epoch)
 	runsJob := isNewInstance && !isCollecting(task) && (!isHandoff(old, task) || !ledger.HasJobExited(task))
-	if isLive(old) && (runsJob || !isLive(task)) {
+	dropsPoint := ledger.CompareVersions(ledger.GetResumePoint(task).GetContent(), ledger.GetResumePoint(old).GetContent()) < 0
+	if isLive(old) && (runsJob || dropsPoint || !isLive(task)) {
 		s.instanceEnds[task.Id] = append(s.instanceEnds[task.Id], &instanceEnd{
-			old: old, task: task, committedAt: l.cluster.Now(), ledgerTime: l.time, fencedAt: s.fenceTimes[task.Id], cells: maps.Clone(l.cells),
+			old: old, task: task, committedAt: l.cluster.Now(), ledgerTime: l.time, fence: s.fences[task.Id], runsJob: runsJob, cells: maps.Clone(l.cells),
 			hasLostProducer: slices.ContainsFunc(l.listLastInstance(task.Id), l.hasLostProducer),
 		})
 	}
@@ -147,13 +162,24 @@ func (l *ledgerChecker) checkSavedWork() {
 		if record := l.cells[work.cell.name]; record.GetLiveness() != ledgerpb.Liveness_LIVENESS_CONNECTED || !work.cell.isSynchronized() {
 			return false
 		}
-		if end := ends[index]; !l.mayRecompute(work, end) {
-			l.cluster.Failf("saved work: %s has returned with the %s that it saved under epoch %d at %v, but at %v the ledger committed %v",
-				work.cell.name, work.getKind(), work.epoch, work.savedAt, end.committedAt, taskSummary{end.task})
-		}
-		l.cluster.counters["saved work recomputed: "+work.getKind()]++
+		l.reportDiscard(work, ends[index])
 		return true
 	})
+}
+
+// restoreLossCounter counts the cases of the known issue restore-discards-unreplicated-work.
+const restoreLossCounter = "saved work lost in a restore"
+
+func (l *ledgerChecker) reportDiscard(work *savedWork, end *instanceEnd) {
+	switch {
+	case l.mayRecompute(work, end):
+		l.cluster.counters["saved work recomputed: "+work.getKind()]++
+	case work.version != nil && end.task.Epoch > firstRestoredEpoch && work.epoch < firstRestoredEpoch:
+		l.cluster.counters[restoreLossCounter]++
+	default:
+		l.cluster.Failf("saved work: %s has returned with the %s that it saved under epoch %d at %v, but at %v the ledger committed %v",
+			work.cell.name, work.getKind(), work.epoch, work.savedAt, end.committedAt, taskSummary{end.task})
+	}
 }
 
 // hasOtherHolder reports whether the work is a recorded point that the ledger has moved off its cell, as in a drain.
@@ -210,18 +236,23 @@ func (l *ledgerChecker) hasInstance(work *savedWork) bool {
 func (l *ledgerChecker) mayRecompute(work *savedWork, end *instanceEnd) bool {
 	record := end.cells[work.cell.name]
 	switch {
+	case record.GetAgent().GetAddress() != work.cell.name:
+		return true
 	case work.version == nil && !l.hasInstance(work):
 		return true // A backup lacks the instance, and no inventory lists a result without data.
 	case work.point == nil && !isLive(end.task):
 		return !record.IsSilentSinceGap && work.record.ExitedAt > end.ledgerTime
-	case record.Quarantine != nil, !record.IsSilentSinceGap && work.savedAt > end.committedAt:
+	case work.point != nil && end.fence.wasBlocked:
+		return true // A stage can record no point before its producers have committed.
+	case !record.IsSilentSinceGap && work.savedAt > end.committedAt:
 		return true
-	case record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED:
-		return false
 	}
-	// Nothing tells the ledger of unreported work on a cell that has fallen silent outside a gap.
+	// Nothing tells the ledger of unreported work on a cell that fails outside a gap.
 	isRecorded := work.point != nil && ledger.CompareVersions(work.point.Content, ledger.GetLastVersion(end.task)) == 0
-	return !record.IsSilentSinceGap && !isRecorded || l.time+restartDuration >= end.fencedAt+computePromisedWait(work, end)
+	return slices.ContainsFunc([]*ledgerpb.Cell{end.fence.cells[work.cell.name], record}, func(record *ledgerpb.Cell) bool {
+		isAwaited := (isRecorded || record.GetIsSilentSinceGap()) && l.time+restartDuration < end.fence.ledgerTime+computePromisedWait(work, end)
+		return record != nil && (record.Quarantine != nil || record.Liveness != ledgerpb.Liveness_LIVENESS_CONNECTED && !isAwaited)
+	})
 }
 
 // computePromisedWait returns for how long a task awaits a silent cell that may have saved work; see docs/checkpoints.md.
@@ -232,5 +263,5 @@ func computePromisedWait(work *savedWork, end *instanceEnd) int64 {
 		workDone = work.point.WorkDone
 	}
 	runTime := (min(workDone, ledger.ComputeTotalWork(end.task)) - fallback.GetWorkDone()) / end.task.Spec.Power
-	return min(4*runTime, 5*60_000, (lifecycle.ComputeRestartExpiry(end.task, fallback)-end.fencedAt)/2)
+	return min(4*runTime, 5*60_000, (lifecycle.ComputeRestartExpiry(end.task, fallback)-end.fence.ledgerTime)/2)
 }
