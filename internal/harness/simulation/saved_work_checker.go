@@ -146,8 +146,8 @@ func (l *ledgerChecker) checkSavedWork() {
 		if agent := l.cells[work.cell.name].GetAgent(); work.isDestroyed() || agent.GetAddress() != work.cell.name {
 			return true
 		}
-		if l.hasOtherHolder(work) {
-			l.cluster.counters["saved work checked: point"]++
+		if l.hasOtherHolder(work) || l.isSuperseded(work) {
+			l.cluster.counters["saved work checked: "+work.getKind()]++
 			return true
 		}
 		ends := l.savedWork.instanceEnds[work.record.Instance.TaskId]
@@ -171,10 +171,11 @@ func (l *ledgerChecker) checkSavedWork() {
 const restoreLossCounter = "saved work lost in a restore"
 
 func (l *ledgerChecker) reportDiscard(work *savedWork, end *instanceEnd) {
+	spansRestore := end.task.Epoch > firstRestoredEpoch && work.epoch < firstRestoredEpoch
 	switch {
 	case l.mayRecompute(work, end):
 		l.cluster.counters["saved work recomputed: "+work.getKind()]++
-	case work.version != nil && end.task.Epoch > firstRestoredEpoch && work.epoch < firstRestoredEpoch:
+	case spansRestore && (work.version != nil || end.cells[work.cell.name].Liveness != ledgerpb.Liveness_LIVENESS_CONNECTED):
 		l.cluster.counters[restoreLossCounter]++
 	default:
 		l.cluster.Failf("saved work: %s has returned with the %s that it saved under epoch %d at %v, but at %v the ledger committed %v",
@@ -186,6 +187,12 @@ func (l *ledgerChecker) reportDiscard(work *savedWork, end *instanceEnd) {
 func (l *ledgerChecker) hasOtherHolder(work *savedWork) bool {
 	holders := ledger.FindPoint(l.liveTasks[work.record.Instance.TaskId], work.point.GetContent()).GetHolders()
 	return len(holders) > 0 && !slices.Contains(holders, work.cell.name)
+}
+
+// isSuperseded reports whether the ledger has recorded a later point than the work, or one of another branch.
+func (l *ledgerChecker) isSuperseded(work *savedWork) bool {
+	points := ledger.GetPoints(l.liveTasks[work.record.Instance.TaskId])
+	return work.version != nil && len(points) > 0 && !l.descendsFrom(work.version.content, points[len(points)-1].Content)
 }
 
 // isSynchronized reports whether the cell's agent has a session with a schedule.
