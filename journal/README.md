@@ -152,6 +152,7 @@ that the code had when they were written. Packages are below `internal/`, except
 
 | Decision | Entry | Package | Status |
 | --- | --- | --- | --- |
+| The simulation checks saved work against the disks | [ground-truth](ground-truth.md) | `harness/simulation` | Current |
 | Deterministic simulation | [simulation](simulation.md) | `harness/simulation` | Current |
 | Simulated limits, forecasts and backplanes | [simulated-limits](simulated-limits.md) | `simulator` | Current |
 | The promise checker | [history-checker](history-checker.md) | `history` | Current |

@@ -1,11 +1,13 @@
 package simulation
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -78,4 +80,38 @@ func TestCheckerFindsSavedWorkThatNoReportNames(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestCellThatReportsLateKeepsItsSavedWork(t *testing.T) {
+	for name, test := range map[string]struct {
+		workload        Workload
+		seed            uint64
+		expectedMessage string
+	}{
+		"evicted job whose end is not delivered": {WorkloadPipelines, 44, "p1-c0 has returned with the result that it saved under epoch 2"},
+		"cell that is lost around a gap":         {WorkloadFleet, 895, "p0-c1 has returned with the point that it saved under epoch 1"},
+		"reset cell that is lost around a gap":   {WorkloadEviction, 467, "p21-c0 has returned with the point that it saved under epoch 1"},
+		"rolled-back source and reset partner":   {WorkloadPipelines, 27, "p1-c0 has returned with the result that it saved under epoch 2"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			violation := Run(test.workload, test.seed, nil).Err
+			if violation != nil && !strings.Contains(violation.Error(), test.expectedMessage) {
+				t.Fatalf("violation = %v, expected %q", violation, test.expectedMessage)
+			}
+			require.ExpectedFailure(t, "late-report-loses-work", violation)
+		})
+	}
+}
+
+// About one seed in 25 shows the bug, so the test does not depend on any one of them.
+func TestRestoreKeepsWorkThatHasOneCopy(t *testing.T) {
+	t.Parallel()
+	var violation error
+	for seed := uint64(1); violation == nil && seed <= 400; seed++ {
+		if count := Run(WorkloadRestores, seed, nil).Counters[restoreLossCounter]; count > 0 {
+			violation = fmt.Errorf("the restore of seed %d discards %d points or results", seed, count)
+		}
+	}
+	require.ExpectedFailure(t, "restore-discards-unreplicated-work", violation)
 }
