@@ -13,7 +13,7 @@
 The driver takes a job that has been ended so for inconsistent, also within a call.
 
 A check alone cannot cover `/tmp`: a job can meet `ENOSPC` and remove its file between two checks. So no write to `/tmp` fails before the kill. Where the limit is polled, the file system is
-as large as the host's memory, and `/tmp` grows between checks as anonymous memory does. It also has an inode for each 512 bytes instead of 4 KiB, since 16,909 empty files gave a job of 64 MiB `ENOSPC`.
+4 GiB larger than `memory`, and `/tmp` grows between checks as anonymous memory does. It also has an inode for each 512 bytes instead of 4 KiB, since 16,909 empty files gave a job of 64 MiB `ENOSPC`.
 
 **Cost.** A pause measures the memory once. It also walks the state directory, unless that takes over 20 ms and the disk's counters suggest no excess. The counters alone missed one in 4 of 15 runs of the test. `df /tmp` no longer shows `memory` in process mode or without cgroups.
 A job that resumes from an image of an earlier release keeps its small `/tmp`.

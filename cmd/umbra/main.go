@@ -10,6 +10,7 @@ import (
 	"os/signal"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 )
@@ -25,6 +26,26 @@ func runCommand(ctx context.Context, arguments []string, stdin io.Reader, stdout
 	if err == nil {
 		return 0
 	}
+	isPrinted := make(chan struct{})
+	go func() {
+		defer close(isPrinted)
+		printError(stderr, command, err)
+	}()
+	select {
+	case <-isPrinted:
+	case <-ctx.Done():
+		select {
+		case <-isPrinted:
+		case <-time.After(interruptedPrintTimeout):
+		}
+	}
+	return getExitCode(err)
+}
+
+// interruptedPrintTimeout bounds the wait of an interrupted command for a standard error that nobody reads.
+const interruptedPrintTimeout = 2 * time.Second
+
+func printError(stderr io.Writer, command *cobra.Command, err error) {
 	prefix := "umbra: "
 	for line := range strings.Lines(describeError(err)) {
 		line = strings.TrimSpace(line)
@@ -33,11 +54,9 @@ func runCommand(ctx context.Context, arguments []string, stdin io.Reader, stdout
 			prefix = "       "
 		}
 	}
-	exitCode := getExitCode(err)
-	if exitCode == exitUsage && !isJobExit(err) {
+	if getExitCode(err) == exitUsage && !isJobExit(err) {
 		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", command.CommandPath())
 	}
-	return exitCode
 }
 
 // version is the latest release in CHANGELOG.md.

@@ -82,7 +82,7 @@ func TestRunBehavesLikeLocalCommand(t *testing.T) {
 			interrupt()
 		}()
 
-		exitCode := runCommand(ctx, []string{"run", "--id", "blocked", "--", "sh", "-c", "echo started; sleep 3000"}, nil, stdout, io.Discard)
+		exitCode := runCommand(ctx, []string{"run", "--id", "blocked", "--", "sh", "-c", "echo started; sleep 3000"}, nil, stdout, stdout)
 
 		if exitCode != exitInterrupted {
 			t.Errorf("exit code = %d, expected %d", exitCode, exitInterrupted)

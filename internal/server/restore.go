@@ -102,7 +102,7 @@ func readSurvivingCredentials(credentialsDirectory string, file *backup.File, lo
 		return known, "", nil, fmt.Errorf("the backup is of another cluster than the credentials in %s", credentialsDirectory)
 	}
 	if surviving.Revision >= known.Revision {
-		known = surviving
+		known = surviving.MergeBackup(known)
 	}
 	return known, name, hosts, nil
 }

@@ -43,6 +43,24 @@ if __name__ == "__main__":
             print(error)
 """
 
+# The job has its own copy of the library, with a data file beside it.
+LIBRARY_PROGRAM = """
+import pathlib, sys, umbra
+sys.path += ["lib", "/umbra/inputs/lib"]
+import calibration
+def call(function):
+    return function()
+if __name__ == "__main__":
+    del __spec__  # As under the debugger.
+    with umbra.Client.from_config() as client:
+        inputs = {path: client.upload(path) for path in ("lib/calibration.py", "lib/band.offset")}
+        with umbra.Executor(client, power_watts=50, inputs=inputs) as executor:
+            print(executor.submit(call, calibration.count_offsets).result())
+            pathlib.Path(calibration.__file__).write_text("def count_offsets(): return 'reloaded'")
+            calibration.__spec__.loader.exec_module(calibration)
+            print(executor.submit(calibration.count_offsets).result())
+"""
+
 
 class ExecutorTest(unittest.TestCase):
     def setUp(self) -> None:
@@ -98,6 +116,20 @@ class ExecutorTest(unittest.TestCase):
         results, error = output.splitlines()
         self.assertEqual(results, "['own', 'own', 'own', [2, 1]]")
         self.assertIn("late.py has changed since it was imported", error)
+
+    @unittest.skipUnless(Path("/usr/bin/python3").exists() or os.environ.get("CI") == "true", "jobs have no Python")
+    def test_job_keeps_its_own_copy_of_a_library_until_that_is_reloaded(self) -> None:
+        (library := self.directory / "lib").mkdir()
+        (library / "band.offset").write_text("5")
+        (library / "calibration.py").write_text(
+            "import pathlib\ndef count_offsets(): return len(list(pathlib.Path(__file__).parent.glob('*.offset')))"
+        )
+        (script := self.directory / "survey.py").write_text(LIBRARY_PROGRAM)
+        environment = os.environ | {"PYTHONPATH": str(Path(umbra.__file__).parents[1])}
+
+        output = subprocess.check_output([sys.executable, script], cwd=self.directory, env=environment, text=True)
+
+        self.assertEqual(output, "1\nreloaded\n")
 
     def test_keywords_override_tenant_defaults(self) -> None:
         def update_defaults(defaults: dict[str, object]) -> None:

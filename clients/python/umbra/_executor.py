@@ -24,16 +24,19 @@ from umbra._module_source import pickle_with_sources
 Parameters = ParamSpec("Parameters")
 Result = TypeVar("Result")
 
-# The arguments name the modules that were sent along, which precede all others of their names.
+# The arguments name the modules that were sent along, which replace the job's own unless those are identical.
 # As in multiprocessing, the main module runs under another name, so that its guard holds, and sees the same sys.argv.
 JOB_PROGRAM = """
-import importlib.util, pickle, sys, traceback
+import filecmp, importlib.machinery, importlib.util, os, pickle, sys, traceback
 paths = {name: f"/umbra/inputs/umbra-module-{index}.py" for index, name in enumerate(sys.argv[1:])}
 call_file = open("/umbra/inputs/umbra-call", "rb")
 sys.argv = pickle.load(call_file)
 class SentModuleFinder:
     def find_spec(name, *_):
         path = paths.get("__main__" if name == "__mp_main__" else name)
+        own = path and importlib.machinery.PathFinder.find_spec(name)
+        if own and os.path.isfile(own.origin or "") and filecmp.cmp(own.origin, path, shallow=False):
+            return own
         return path and importlib.util.spec_from_file_location(name, path)
 sys.path.append("/umbra/inputs/umbra-client.zip")
 sys.meta_path.insert(0, SentModuleFinder)

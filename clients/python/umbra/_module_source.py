@@ -15,8 +15,8 @@ from weakref import WeakKeyDictionary
 STANDARD_LIBRARY = Path(sysconfig.get_path("stdlib")).resolve()
 IMPORT_TIME = time.time()
 
-# Each module's source at its first use, with the __spec__ that importlib.reload replaces.
-cached_sources: WeakKeyDictionary[ModuleType, tuple[object, bytes]] = WeakKeyDictionary()
+# Each module's source at its first use, with its functions and classes then. Running the module again replaces those.
+cached_sources: WeakKeyDictionary[ModuleType, tuple[dict[str, Any], bytes]] = WeakKeyDictionary()
 
 
 class ModuleCollector(pickle.Pickler):
@@ -49,12 +49,14 @@ def read_module_source(name: str) -> bytes:
         return b""
     if path.resolve().parent == STANDARD_LIBRARY:
         return b""
-    if module not in cached_sources or cached_sources[module][0] is not module.__spec__:
+    cached = cached_sources.get(module)
+    if cached is None or any(vars(module).get(key) is not value for key, value in cached[0].items()):
         source = path.read_bytes()
         # An import hook may rewrite code, so only a file that was saved meanwhile is compared.
         if path.stat().st_mtime > IMPORT_TIME:
             check_functions(module, source)
-        cached_sources[module] = module.__spec__, source
+        definitions = {key: value for key, value in vars(module).items() if isinstance(value, FunctionType | type)}
+        cached_sources[module] = definitions, source
     return cached_sources[module][1]
 
 

@@ -67,6 +67,22 @@ func (d Directory) MergeForkedCopy(replaced Directory) Directory {
 	return merged
 }
 
+// MergeBackup returns d, a surviving copy with at least the revision of backedUp, with the revocations, sealing keys and shards that only
+// backedUp has. A restore or a recovery raises the revision, so such a copy may continue an older history than the backup.
+func (d Directory) MergeBackup(backedUp Directory) Directory {
+	if d.Revision/recoveryRevisionGap == backedUp.Revision/recoveryRevisionGap {
+		return d
+	}
+	merged := d.Edit()
+	merged.mergeRevocations(backedUp)
+	if len(backedUp.SealingKeys) > len(d.SealingKeys) {
+		merged.mergeKeys(backedUp)
+	}
+	merged.mergeShards(backedUp)
+	merged.Revision = d.Revision
+	return merged
+}
+
 func (d Directory) mergeRevocations(other Directory) {
 	maps.Copy(d.RevokedTokens, other.RevokedTokens)
 	for node, generation := range other.RevokedNodes {

@@ -123,3 +123,19 @@ func TestMergeForkedCopyKeepsTheMoveOfAReplica(t *testing.T) {
 	}
 	require.ExpectedFailure(t, "recovery-ignores-late-server", violation)
 }
+
+func TestCopyOfAnOlderRestoreGainsWhatANewerBackupHas(t *testing.T) {
+	older := Directory{&directorypb.Directory{
+		Servers: []*directorypb.Server{{Name: "a"}}, TokenKeySeed: make([]byte, ed25519.SeedSize), SealingKeys: [][]byte{{1}}, Shards: []*directorypb.Shard{{Replicas: []string{"a"}}},
+	}}
+	newer := older.Edit()
+	newer.Shards, newer.Platforms["p1"], newer.RevokedTokens["leaked"] = append(newer.Shards, &directorypb.Shard{Replicas: []string{"a"}}), 1, 0
+	restored, _ := older.EditForRestore(nil) // It validates only new servers.
+	restored.InvalidateTokens(time.Unix(1, 0))
+
+	merged := restored.MergeBackup(newer)
+
+	if _, isRevoked := merged.RevokedTokens["leaked"]; !isRevoked || len(merged.Shards) != 2 || merged.Platforms["p1"] != 1 || merged.AcceptsTokenKey(0) {
+		t.Errorf("result = %v, expected the revocation and the shard, and no token that the restore has invalidated", merged)
+	}
+}

@@ -77,13 +77,16 @@ func (j *job) checkPolledExit(exit *Exit) *Exit {
 
 func countHostMemoryKills() int64 { return sumFields("/proc/vmstat", "oom_kill") }
 
+// maxScratchExcess is more than a job writes between two checks of its memory.
+const maxScratchExcess = 4 << 30
+
 // computeScratchCapacity returns the size of the file system of /tmp and /dev/shm. A job is killed for its memory before it
-// fills that, since it might ignore a failed write. Unless the kernel enforces the limit, only the host's memory bounds a job between two checks.
+// fills that, since it might ignore a failed write. Unless the kernel enforces the limit, a job can pass it between two checks.
 func computeScratchCapacity(spec Spec) int64 {
 	if spec.Cgroup != nil && spec.Engine == nil {
 		return spec.computeKernelMemoryLimit(false)
 	}
-	return spec.MemoryBytes + readHostMemoryBytes()
+	return spec.MemoryBytes + min(maxScratchExcess, readHostMemoryBytes())
 }
 
 func readHostMemoryBytes() int64 {

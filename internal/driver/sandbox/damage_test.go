@@ -93,6 +93,13 @@ func TestJobIsKilledBeforeAWriteToItsScratchDirectoryFails(t *testing.T) {
 	}
 }
 
+func TestPolledJobCannotPreallocateMoreThanItsMemory(t *testing.T) {
+	startProgram(t, `
+import errno
+assert libc.posix_fallocate(os.open("/tmp/data", os.O_CREAT | os.O_RDWR), ctypes.c_long(0), ctypes.c_long(48 * MIB)) == errno.EDQUOT
+os.posix_fallocate(os.open("data", os.O_CREAT | os.O_RDWR), 0, 48 * MIB)`, 32<<20, 64<<20).requireSuccess()
+}
+
 func TestPauseEndsAJobThatIsOverALimit(t *testing.T) {
 	for limitName, path := range map[string]string{"memory_bytes": "/tmp/data", "state_bytes": "data"} {
 		t.Run(limitName, func(t *testing.T) {

@@ -49,8 +49,9 @@ type (
 // All are rare, and none depends on memory of the job, which could change meanwhile.
 type interceptor struct {
 	*namespaces
-	listener int
-	ownerID  int
+	listener                  int
+	ownerID                   int
+	memoryBytes, storageBytes int64
 	// freeSessionCount is how many more sessions are certain to be within maxUnconfinedSessions.
 	freeSessionCount int
 	isConfined       bool
@@ -59,8 +60,10 @@ type interceptor struct {
 	lockWaiters []notification
 }
 
-func newInterceptor(n *namespaces, listener, ownerID int) *interceptor {
-	return &interceptor{namespaces: n, listener: listener, ownerID: ownerID, locks: hostFileLocks{tree: n.tree}}
+func newInterceptor(n *namespaces, listener int, config setup) *interceptor {
+	return &interceptor{
+		namespaces: n, listener: listener, ownerID: config.OwnerID, memoryBytes: config.MemoryBytes, storageBytes: config.StorageBytes, locks: hostFileLocks{tree: n.tree},
+	}
 }
 
 // serveCalls closes the listener once ctx has ended. It takes no thread while it waits.
@@ -126,7 +129,11 @@ func (i *interceptor) answerCall(call *notification) {
 			return
 		}
 	case unix.SYS_FALLOCATE:
-		if !i.isInMemory(statDescriptor(int(call.threadID), call.arguments[0])) {
+		limit := i.storageBytes
+		if i.isInMemory(statDescriptor(int(call.threadID), call.arguments[0])) {
+			limit = i.memoryBytes
+		}
+		if call.arguments[3] > uint64(limit) {
 			err = unix.EDQUOT
 		}
 	case unix.SYS_FLOCK:
