@@ -53,3 +53,19 @@ That is 1.23 times the wire time. The longest pause was 1.3 to 1.5 s in both.
 
 Does the unchanged build play runs C and A on 640 cells with every promise held and no healthy cell fenced? C is four hours of the mission at 15 times
 its speed, with links 100 times as fast as scaled. A has the links as scaled, with backplanes of 750 kb/s. Six shared cores could not answer that: with 128 cells, the agents spent up to 98 s a second waiting for a core, and that run was stopped.
+
+**The answer is no: P1 is broken in both, and P2 in A.** These are single runs of seed 9101, on a virtual machine that lost 9% (C) and 18% (A) of its time to its host, and up to 40% in some minutes.
+The runs before the change lost 0.8%, so times and goodputs are not comparable. A exhausted the 64 GB, and got swap after 7 minutes.
+
+| Run | Goodput | Results discarded (P3) | Healthy cells fenced | Silent slowdowns (P1) | P2 |
+| --- | --- | --- | --- | --- | --- |
+| A, before | 0.001 | 21,176 | 106 | 50 | Held |
+| A, without the bound on reports of slow copies | 0.115 | 0 | 0 | 229 | 4 late publications and 10 findings of excess draw. Those that were read are from 70 to 81 s, when the host took 40% and most agents lost their sensors. |
+| C, before, with a patched emulator | 0.743 | 0 | 0 | 0 | Held |
+| C | 0.706 | 0 | 0 | 58 | Held |
+
+A also ended with 3,110 tasks past their deadlines, and its three evacuations saved 23 of 226 jobs: a backplane of 750 kb/s does not carry its results. C's took 11 to 17 s, against 9 to 11 s, and saved every job. One job was paused for 301 s, against 38 s, which was not traced.
+
+**The silent slowdowns are open.** In the four of A that were traced, a borrower lost its lease, and was rejected 6 to 24 s later. By the source, `RequestStop` leaves the decision until the cell's `StopReport`.
+That waits in the queue of a leader whose loop is saturated, over half of it by `reconcileTransaction`: A had up to 98,000 queued reports. The first 20 of C are from 519 to 531 s, and its queue had 11,000 at 551 s.
+Serving a `StopReport` first was rejected without a run, since it would overtake the last checkpoint of its own job. Ordering the reports for each task only, or a cheaper leader, remains to be tried.
