@@ -31,6 +31,9 @@ A claim that arrived after its process had died was adopted, and the next proces
 | A result on both cells | One delivers it, and the other keeps it as `Dispatch.result_holder` | Deleting the second copy, which lost 4 results in about 1,400 seeds to a second fault. |
 | A stage without time to run again | Collects behind its producers, if they collect too | Keeping it while a producer waits to run again. A blocked task without an instance would need a wait of its own. |
 
+An independent test then found a hole between the two rules. A source with an empty disk waited until its partner was lost, and then restarted its job in place or had it rejected, without the record of a fence.
+It now releases the task whenever its partner has not reported (`TestWipedCellDoesNotDiscardTheWorkOfAPartnerThatIsBeingReset`).
+
 ## Costs
 
 - One report for each session, and one transaction for the starts and ends that it lists.

@@ -243,3 +243,22 @@ func TestResultOfAClaimIsCollectedAlthoughItsResumePointCannotBeRecorded(t *test
 
 	g.expectCollectingFrom(g.getPartner())
 }
+
+func TestWipedCellDoesNotDiscardTheWorkOfAPartnerThatIsBeingReset(t *testing.T) {
+	for name, editSpec := range map[string]func(*pb.Spec){"without time to run again": expiresInGap, "with that time": func(*pb.Spec) {}} {
+		t.Run(name, func(t *testing.T) {
+			g := newGapTest(t, 2, editSpec)
+			g.enterGap()
+			g.endGap()
+			g.reconnect("p0-c0", 2)
+			g.reportContact("p0-c0", &pb.ContactReport{})
+			g.advance(10 * second)
+			g.reportClaim("p0-c0", &pb.ClaimReport{IsLost: true, Claim: &pb.Claim{Dispatched: g.newClaim(0).Claim.Dispatched}}, pb.Refusal_REFUSAL_NONE)
+			g.advance(20 * second)
+
+			g.returnCell(g.getPartner(), &pb.ContactReport{Ended: []*pb.Instance{{TaskId: g.dispatched.Id, Epoch: 3}}})
+
+			g.expectCollectingFrom(g.getPartner())
+		})
+	}
+}

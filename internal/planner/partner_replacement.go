@@ -14,7 +14,7 @@ const scheduleDelay = 500
 func (p *Planner) ReplacePartner(now int64, id uint64) (isPending bool) {
 	old := p.state.Task(id)
 	dispatch := ledger.GetDispatch(old)
-	if dispatch.GetPartner() == "" || dispatch.PartnerRevokedAt == 0 && p.hasUsablePartner(old) {
+	if dispatch.GetPartner() == "" || dispatch.ResultHolder != "" || dispatch.PartnerRevokedAt == 0 && p.hasUsablePartner(old) {
 		return false
 	}
 	if !p.hasReported(now, old.Cell) {

@@ -62,6 +62,9 @@ func (m *Monitor) collectFromHolder(now int64, task *ledgerpb.Task) bool {
 	if fenced.HasExited = true; !m.canCollect(task, fenced) || !m.HasReported(now, holder) && !m.mayReturnResult(now, task, fenced) {
 		return false
 	}
+	if task.FencedInstance.GetCell() != old.Cell { // That cell has reported that it has no result.
+		fenced.Partner, fenced.PartnerEpoch = "", 0
+	}
 	task.Status, task.Decision, task.FinishedAt = old.Status, old.Decision, 0
 	startCollection(now, task, fenced, umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET)
 	return true
@@ -71,7 +74,8 @@ func (m *Monitor) collectFromHolder(now int64, task *ledgerpb.Task) bool {
 // own cell has no result. That cell may have offered one before it lost its copy.
 func (m *Monitor) awaitOfferedResult(now int64, task *ledgerpb.Task) {
 	old := m.state.Task(task.Id)
-	if ledger.HasJobExited(old) && task.Epoch > old.Epoch && !ledger.IsStarted(task) && m.AwaitsReport(now, ledger.GetPartner(old)) {
+	hasLostResult := ledger.HasJobExited(old) && task.Epoch > old.Epoch && !ledger.IsStarted(task) && task.FailedAttempts == old.FailedAttempts
+	if hasLostResult && !m.HasReported(now, ledger.GetPartner(old)) {
 		task.FencedInstance = ledger.ViewFenceFrom(lifecycle.DescribeFence(now, old), ledger.GetPartner(old))
 		if task.FencedInstance != nil {
 			task.FencedInstance.Partner, task.FencedInstance.PartnerEpoch = "", 0
@@ -83,10 +87,10 @@ func (m *Monitor) awaitOfferedResult(now int64, task *ledgerpb.Task) {
 // That of a dispatch names its partner, unless the job's cell has reported that it has not handed the job off.
 func (m *Monitor) describeFence(now int64, task *ledgerpb.Task) *ledgerpb.FencedInstance {
 	old := m.state.Task(task.Id)
-	if fenced := task.FencedInstance; fenced != nil && fenced.TaskEpoch > old.Epoch && (ledger.IsCollecting(old) || fenced.Cell != old.Cell) {
-		return ledger.CopyMessage(fenced)
-	}
 	fenced := lifecycle.DescribeFence(now, old)
+	if own := task.FencedInstance; own != nil && own.TaskEpoch > old.Epoch && (ledger.IsCollecting(old) || own.Cell != old.Cell) {
+		fenced = ledger.CopyMessage(own)
+	}
 	if ledger.GetDispatch(old) == nil || ledger.IsCollecting(old) {
 		return fenced
 	}

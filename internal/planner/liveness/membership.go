@@ -158,7 +158,9 @@ func (m *Monitor) RestartLostInstance(now int64, old *ledgerpb.Task, agent *ledg
 	task := lifecycle.CopyTask(old)
 	// Another task may have taken the memory that a job has only leased, or has released at its exit or its eviction.
 	hasReleasedMemory := task.Lease != nil || ledger.IsEvicted(task) || ledger.HasJobExited(task) && ledger.HasExclusiveFootprint(task.Spec)
-	if !hasReleasedMemory && !ledger.IsCollecting(old) && canRunJob(agent, task.Spec, task.DeviceMask) {
+	// A new instance would discard the work of a partner that is lost, and may only have been reset.
+	partner := ledger.GetPartner(old)
+	if !hasReleasedMemory && !ledger.IsCollecting(old) && (partner == "" || m.HasReported(now, partner)) && canRunJob(agent, task.Spec, task.DeviceMask) {
 		lifecycle.FenceInstance(now, task)
 	} else {
 		lifecycle.ReleaseCell(now, task)
