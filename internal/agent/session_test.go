@@ -1,9 +1,16 @@
 package agent
 
 import (
+	"context"
+	"errors"
+	"net"
 	"slices"
 	"testing"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
 )
 
@@ -18,4 +25,27 @@ func TestBatchesAreBoundedByLengthAndByBytes(t *testing.T) {
 			t.Errorf("items of %d bytes: batch lengths = %v, expected %v", size, lengths, expected)
 		}
 	}
+}
+
+func TestFailedDialKeepsTheAddressWhileNoServerAnswers(t *testing.T) {
+	const knownAddress = "partner.invalid:1"
+	errUnreachable := errors.New("unreachable")
+	connection := require.Value(grpc.NewClient("passthrough:///server.invalid", grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) { return nil, errUnreachable })))
+	defer connection.Close()
+	s := &session{}
+	s.connection.Store(connection)
+	s.addresses.Store("partner", knownAddress)
+	if _, err := s.dialCell(t.Context(), "partner", func(string) (net.Conn, error) { return nil, errUnreachable }); !errors.Is(err, errUnreachable) {
+		t.Fatalf("error of the first dial = %v, expected %v", err, errUnreachable)
+	}
+
+	_, err := s.dialCell(t.Context(), "partner", func(address string) (net.Conn, error) {
+		if address != knownAddress {
+			t.Errorf("address = %q, expected %q", address, knownAddress)
+		}
+		return &net.TCPConn{}, nil
+	})
+
+	require.ExpectedFailure(t, "failed-dial-forgets-partner", err)
 }

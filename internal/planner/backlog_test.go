@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
 	"github.com/kobalt-orbital/umbra/internal/planner/estimates"
@@ -183,4 +184,20 @@ func TestRejectionsForOneDeadlineAreSpread(t *testing.T) {
 	expectEqual(t, "tasks left 51 ms before the margin", s.state.TaskCount(), 51*rejectionsPerMillisecond)
 	s.advance(51)
 	expectEqual(t, "tasks left at the margin", s.state.TaskCount(), 0)
+}
+
+func TestWaitersForHeatHoldBackNoTaskThatFits(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.submit("long", 100, hour, hour+3*second, withHeat(1450))
+	s.submit("blocker", 100, hour, hour+3*second, withHeat(250))
+	s.submitMany("hot", 20, 300, minute, 3*hour, withHeat(300))
+	s.submitMany("cool", 4, 300, minute, 6*hour, withHeat(100))
+	s.advance(2 * minute)
+	s.expectDecision("hot0", deferred, "INSUFFICIENT_HEAT")
+	s.expectDecision("cool0", deferred, "INSUFFICIENT_HEAT")
+
+	s.cancel("blocker")
+	s.advance(second)
+
+	require.ExpectedFailure(t, "heat-waiters-block-queue", checkEqual("power of the tasks that fit", s.sumPower("cool"), 600))
 }

@@ -7,6 +7,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -151,4 +153,124 @@ func TestTaskWithADeviceReservesNoWindowInAGap(t *testing.T) {
 	afterGap := s.submit("after-gap", 100, 10*second, 200*second, withDevices(1000), startingAt(s.now+150*second))
 	expectEqual(t, "in-gap has a window", ledger.HasAdvanceReservation(inGap), false)
 	expectEqual(t, "after-gap has a window", ledger.HasAdvanceReservation(afterGap), true)
+}
+
+func TestDeviceQuotaEvictsNoJobWithoutADevice(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.equipCell("p0-c0", 2, nil)
+	s.setQuota(&pb.Quota{Tenant: "a", Devices: 1000})
+	s.submit("a/training", 100, 10*minute, hour, withDevices(1000))
+	s.submit("a/program", 50, 30*second, 40*second, asProgram, asBatch, withoutSuspension)
+	s.advance(15 * second)
+	s.expectStatus("a/training", pb.Status_STATUS_STARTED)
+	s.expectStatus("a/program", pb.Status_STATUS_STARTED)
+
+	s.submit("a/urgent", 100, 5*second, hour, withDevices(1000), asCritical)
+	s.advance(30 * second)
+
+	require.ExpectedFailure(t, "device-quota-evicts-other-jobs", s.checkStatus("a/program", pb.Status_STATUS_SUCCEEDED))
+}
+
+func TestDeviceQuotaHoldsBackNoTaskWithoutADevice(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.equipCell("p0-c0", 2, nil)
+	s.setQuota(&pb.Quota{Tenant: "a", Devices: 1000})
+	s.submit("a/running", 100, 10*minute, hour, withDevices(1000))
+	s.submit("a/waiting", 100, 10*minute, hour, withDevices(1000))
+	s.expectDecision("a/waiting", deferred, "QUOTA_EXCEEDED")
+
+	s.submit("a/plain", 50, minute, hour, asBatch)
+
+	require.ExpectedFailure(t, "device-quota-blocks-other-tasks", s.checkStatus("a/plain", pb.Status_STATUS_STARTED))
+}
+
+func TestFractionOfADeviceTakesNoWindowOfAnotherTenant(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.equipCell("p0-c0", 1, nil)
+	s.submit("a/booked", 100, 10*second, 40*second, withDevices(500), startingAt(s.now+10*second))
+	s.expectReservedWindow("a/booked", true)
+
+	s.submit("b/later", 100, 10*minute, 24*hour, withDevices(500), asBatch)
+	s.advance(40 * second)
+
+	require.ExpectedFailure(t, "device-fraction-takes-window", s.checkStatus("a/booked", pb.Status_STATUS_SUCCEEDED))
+}
+
+func TestWaiterForASharedDeviceHoldsNoPower(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.equipCell("p0-c0", 1, nil)
+	s.submit("a/holder", 100, hour, 24*hour, withDevices(500))
+	s.submit("b/waiter", 100, 10*minute, 24*hour, withDevices(500))
+	expectEqual(t, "outcome of b/waiter", s.tasks["b/waiter"].Decision.Outcome, deferred)
+
+	s.submit("a/plain", 50, 2*second, hour)
+	s.advance(40 * second)
+
+	require.ExpectedFailure(t, "device-waiter-idles-cells", s.checkStatus("a/plain", pb.Status_STATUS_SUCCEEDED))
+}
+
+func TestTaskBehindAWaiterForADeviceGetsATrueReason(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.equipCell("p0-c0", 1, nil)
+	s.submit("a/holder", 1000, hour, 24*hour)
+	s.submit("b/waiter", 1500, 10*minute, 24*hour, withDevices(1000))
+	s.expectDecision("b/waiter", deferred, "INSUFFICIENT_POWER")
+
+	decision := s.submit("a/plain", 50, 2*hour, 24*hour).Decision
+
+	var violation error
+	if decision.Outcome == deferred && decision.Reason == umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET {
+		violation = fmt.Errorf("decision = %v, expected a start or the cause of the wait", decision)
+	}
+	require.ExpectedFailure(t, "deferral-has-false-reason", violation)
+}
+
+func TestCriticalJobWithADeviceDemotesNoTaskWithoutOne(t *testing.T) {
+	s := newTestShard(t, 4, 1)
+	s.equipCell("p0-c0", 1, nil)
+	s.submit("a/training", 100, 10*minute, hour, withDevices(1000), asCritical)
+	s.submit("b/batch", 1500, 10*minute, 10*minute+3*second, asBatch, onPlatform("p1"))
+	s.expectStatus("a/training", pb.Status_STATUS_STARTED)
+	s.expectStatus("b/batch", pb.Status_STATUS_STARTED)
+
+	s.submit("c/alert", 500, 5*second, 20*second, asCritical, onPlatform("p1"))
+	s.advance(20 * second)
+
+	require.ExpectedFailure(t, "device-job-demotes-critical-tasks", s.checkStatus("c/alert", pb.Status_STATUS_SUCCEEDED))
+}
+
+func TestJobThatNoOtherCellCanRunIsNotRelocated(t *testing.T) {
+	s := newTestShard(t, 4, 1)
+	s.equipCell("p0-c0", 0, map[string]string{"sensor": "sar"})
+	for _, platform := range []string{"p1", "p2", "p3"} {
+		s.submit("a/busy-"+platform, 1000, 200*second, 203*second, onPlatform(platform))
+		s.expectStatus("a/busy-"+platform, pb.Status_STATUS_STARTED)
+	}
+	s.submit("a/scene", 200, 50*second, 75*second, onCell("p0-c0"), withRequirement("sensor", "sar"))
+	s.advance(10 * second)
+	s.expectStatus("a/scene", pb.Status_STATUS_STARTED)
+
+	s.submit("b/large", 1700, minute, 64*second)
+	s.advance(70 * second)
+
+	require.ExpectedFailure(t, "relocation-drops-immovable-job", s.checkStatus("a/scene", pb.Status_STATUS_SUCCEEDED))
+}
+
+func TestSuggestedPowerCoversTheDevices(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.equipCell("p0-c0", 1, nil)
+	s.submit("busy", 1770, 10*minute, 10*minute+3*second)
+	s.expectStatus("busy", pb.Status_STATUS_STARTED)
+
+	spec := s.newSpec(900, minute, hour, withDevices(1000))
+	decision := s.execute(&pb.Command{Kind: &pb.Command_Plan{Plan: newSubmitCommand("large", spec).GetSubmit()}}).Task.Decision
+	suggestedPower := decision.SuggestedPower
+
+	expectEqual(t, "outcome", decision.Outcome, deferred)
+	var violation error
+	if suggestedPower != 0 {
+		s.submit("suggested", suggestedPower/watt, minute, 2*minute, withDevices(1000))
+		violation = s.checkStatus("suggested", pb.Status_STATUS_STARTED)
+	}
+	require.ExpectedFailure(t, "suggested-power-does-not-fit", violation)
 }

@@ -3,6 +3,8 @@ package planner
 import (
 	"testing"
 
+	"github.com/kobalt-orbital/umbra/internal/base/require"
+	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/migration"
 )
 
@@ -33,4 +35,17 @@ func TestGracePeriodsBeforeAMaintenanceRunConcurrentlyAndBlockNoOtherMove(t *tes
 	for _, requestID := range append(listRequestIDs("signalled", jobCount), "automatic") {
 		expectEqual(t, requestID+" is moving", s.tasks[requestID].Move != nil, true)
 	}
+}
+
+func TestDrainForAMaintenanceInAGapPrecedesTheGap(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("job", 100, hour, 24*hour, asCrashSafeProgram, withSmallState, onCell("p0-c0"))
+	s.planGap(20*second, 70*second)
+	s.scheduleMaintenance("p0-c0", 45*second, 15*second)
+
+	s.advance(20*second - 1)
+
+	s.expectStatus("job", pb.Status_STATUS_STARTED)
+	task := s.tasks["job"]
+	require.ExpectedFailure(t, "maintenance-in-gap-is-not-drained", checkEqual("job has begun to leave at the start of the gap", task.Move != nil || task.Cell != "p0-c0", true))
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -207,4 +208,39 @@ func TestSmallTaskThatUsesGapsIsToldSoAtAnyTimeScale(t *testing.T) {
 			s.expectStatus(fmt.Sprint("small", index), pb.Status_STATUS_STARTED)
 		}
 	}
+}
+
+func TestEstimateCountsTheFreePowerOfAPlatformInAGap(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.planGap(0, 30*second)
+	contactTime := s.now + 30*second
+	s.silentCells = map[string]bool{"p0-c0": true}
+	s.advance(10 * second)
+
+	decision := s.submit("job", 100, 10*minute, 24*hour).Decision
+
+	expectEqual(t, "outcome", decision.Outcome, deferred)
+	var violation error
+	if decision.WindowUnlikely || decision.WindowStart > contactTime+10*second {
+		violation = fmt.Errorf("decision = %v, expected a likely start at %d", decision, contactTime)
+	}
+	require.ExpectedFailure(t, "estimate-omits-platform-in-gap", violation)
+}
+
+func TestEstimateOfARetryIsTheEndOfItsBackoff(t *testing.T) {
+	const backoff = 10 * second
+	s := newTestShard(t, 1, 1)
+	task := s.submit("job", 100, minute, 6*hour, asProgram, func(spec *pb.Spec) {
+		spec.MaxAttempts, spec.Retry = 2, &pb.RetryPolicy{Backoff: backoff}
+	})
+
+	s.execute(newExitCommand(task, newFailedExit()))
+
+	decision := s.tasks["job"].Decision
+	expectEqual(t, "outcome", decision.Outcome, deferred)
+	var violation error
+	if delay := decision.WindowStart - s.now; delay > 2*backoff {
+		violation = fmt.Errorf("the window starts in %d ms, expected about %d", delay, backoff)
+	}
+	require.ExpectedFailure(t, "retry-has-false-start", violation)
 }

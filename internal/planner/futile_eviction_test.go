@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -129,4 +131,18 @@ func TestBorrowerThatCannotWaitRunsUntilItsEviction(t *testing.T) {
 	s.advance(3 * second)
 
 	s.expectStatus("borrower", pb.Status_STATUS_SUCCEEDED)
+}
+
+func TestEvictionEndsWhenItsBeneficiaryIsLoweredToTheVictimsPriority(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("job", 100, 10*minute, hour, asProgram, asBatch, withMemory(cellMemory), onPlatform("p0"), withGracePeriod(minute))
+	s.advance(5 * second)
+	s.submit("other/evictor", 100, 10*second, 20*second, asCritical, withMemory(cellMemory), onPlatform("p0"))
+	s.advance(4 * second)
+	s.expectSave("job")
+
+	s.execute(newUpdateCommand("other/evictor", &pb.Amendment{Priority: umbrav1.Priority_PRIORITY_BATCH}))
+	s.advance(16 * second)
+
+	require.ExpectedFailure(t, "eviction-outlives-its-cause", checkEqual("epoch of the job within its grace period", s.tasks["job"].Epoch, 1))
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
@@ -184,4 +185,32 @@ func TestInstanceStartsInAPlannedGapThatHeartbeatsContradict(t *testing.T) {
 	s := newShardBeforeGap(t)
 	s.advance(30 * second)
 	expectEqual(t, "the task has an instance", ledger.IsStarted(s.submit("task", 100, 10*second, hour)), true)
+}
+
+func TestNewLeaderStartsNoJobInAPlannedGap(t *testing.T) {
+	s := newTestShard(t, 2, 1)
+	s.planGap(second, 2*minute)
+	s.advance(900)
+	s.silentCells = map[string]bool{"p0-c0": true}
+	s.now += 1500 // The shard has no leader as the gap begins.
+	s.restartPlanner()
+	s.advance(100)
+	expectEqual(t, "p0 is in contact", s.state.IsInPlannedContact("p0", s.now), false)
+
+	s.submit("job", 100, 10*second, hour, onPlatform("p0"))
+
+	require.ExpectedFailure(t, "new-leader-starts-jobs-in-gap", s.checkStatus("job", pb.Status_STATUS_PENDING))
+}
+
+func TestPauseOfAdmissionRecallsADispatchedTask(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.planGap(10*minute, 7*hour)
+	s.submit("job", 100, minute, hour, startingAt(s.now+8*second))
+	s.advance(second)
+	expectEqual(t, "is dispatched", ledger.GetDispatch(s.tasks["job"]) != nil, true)
+
+	s.setPolicy(&pb.Policy{AdmissionPaused: true})
+	s.advance(15 * second)
+
+	require.ExpectedFailure(t, "pause-starts-dispatched-task", checkEqual("power during the pause", s.sumPower("job"), 0))
 }

@@ -272,8 +272,8 @@ func (s *testShard) expectDecision(requestID string, outcome umbrav1.Outcome, re
 
 func (s *testShard) expectStatus(requestID string, expected pb.Status) {
 	s.Helper()
-	if task := s.tasks[requestID]; task.GetStatus() != expected {
-		s.Fatalf("status of %q = %v with decision %v, expected %v", requestID, task.GetStatus(), task.GetDecision(), expected)
+	if err := s.checkStatus(requestID, expected); err != nil {
+		s.Fatal(err)
 	}
 }
 
@@ -290,7 +290,21 @@ func (s *testShard) sumPower(prefix string) int64 {
 
 func expectEqual[T comparable](t testing.TB, name string, actual, expected T) {
 	t.Helper()
-	if actual != expected {
-		t.Errorf("%s = %v, expected %v", name, actual, expected)
+	if err := checkEqual(name, actual, expected); err != nil {
+		t.Error(err)
 	}
+}
+
+func (s *testShard) checkStatus(requestID string, expected pb.Status) error {
+	if task := s.tasks[requestID]; task.GetStatus() != expected {
+		return fmt.Errorf("status of %q = %v with decision %v, expected %v", requestID, task.GetStatus(), task.GetDecision(), expected)
+	}
+	return nil
+}
+
+func checkEqual[T comparable](name string, actual, expected T) error {
+	if actual != expected {
+		return fmt.Errorf("%s = %v, expected %v", name, actual, expected)
+	}
+	return nil
 }

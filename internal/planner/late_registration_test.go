@@ -3,6 +3,7 @@ package planner
 import (
 	"testing"
 
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/liveness"
 )
@@ -34,4 +35,19 @@ func TestAgentWhoseClockWasSetBackRegistersOnceItsPredecessorIsSilent(t *testing
 	if bootID := s.state.Cell("p0-c0").Record.Agent.BootId; bootID != earlierBootID {
 		t.Errorf("boot_id = %d, expected %d", bootID, earlierBootID)
 	}
+}
+
+func TestLateRegistrationWithANewLeaderFencesNoJob(t *testing.T) {
+	const deadBootID, liveBootID = 2, 3
+	s := newTestShard(t, 1, 1)
+	s.register("p0-c0", &pb.Agent{DiskId: 1, BootId: liveBootID, StorageBytes: 1 << 40, MemoryBytes: 1 << 30})
+	expectedEpoch := s.submit("job", 100, minute, hour).Epoch
+	s.expectStatus("job", pb.Status_STATUS_STARTED)
+	s.restartPlanner()
+
+	s.tryCommand(&pb.Command{Kind: &pb.Command_Register{Register: &pb.Registration{
+		Cell: "p0-c0", Platform: "p0", Agent: &pb.Agent{DiskId: 1, BootId: deadBootID, StorageBytes: 1 << 40, MemoryBytes: 1 << 30},
+	}}})
+
+	require.ExpectedFailure(t, "late-registration-restarts-jobs", checkEqual("epoch", s.tasks["job"].Epoch, expectedEpoch))
 }

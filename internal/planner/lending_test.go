@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
@@ -196,4 +197,19 @@ func TestBorrowerAboveALoweredQuotaLosesItsPower(t *testing.T) {
 
 	s.expectDecision("other/borrower", deferred, "QUOTA_EXCEEDED")
 	s.expectBorrowing("other/borrower", false)
+}
+
+func TestUpdateToCriticalInterruptsNoBorrower(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.submit("other/lender", 1500, 10*minute, 10*minute+10*second, asCritical)
+	s.reportNeed("other/lender", 500)
+	s.submit("borrower", 800, 20*second, 40*second)
+	s.advance(10 * second)
+	s.expectBorrowing("borrower", true)
+
+	// A refusal of the update is correct too.
+	s.tryCommand(newUpdateCommand("borrower", &pb.Amendment{Priority: umbrav1.Priority_PRIORITY_CRITICAL}))
+	s.advance(30 * second)
+
+	require.ExpectedFailure(t, "critical-update-suspends-borrower", s.checkStatus("borrower", pb.Status_STATUS_SUCCEEDED))
 }

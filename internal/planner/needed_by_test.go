@@ -1,8 +1,10 @@
 package planner
 
 import (
+	"fmt"
 	"testing"
 
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -19,4 +21,36 @@ func TestNeededByFollowsTheExtendedDeadlinesOfConsumers(t *testing.T) {
 		s.settle()
 		expectEqual(t, "needed_by", s.tasks["a"].NeededBy, neededBy+int64(index+1)*hour)
 	}
+}
+
+func TestUnrelatedShortJobDelaysNoProducer(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	unrelated := s.submit("unrelated", 100, 10*minute, hour, mayOverrun)
+	s.execute(newExitCommand(unrelated, &pb.ExitReport{WorkDone: 100 * watt * 10}))
+	s.expectStatus("unrelated", pb.Status_STATUS_SUCCEEDED)
+	s.submit("tile", 1000, 10*second, 70*second, dependingOn())
+
+	mosaic := s.submit("mosaic", 1000, 30*second, 70*second, mayOverrun, dependingOn("tile"))
+	s.advance(second)
+
+	s.expectStatus("tile", pb.Status_STATUS_STARTED)
+	var violation error
+	if lead := mosaic.Spec.Deadline - s.tasks["tile"].NeededBy; lead < mosaic.Spec.Duration {
+		violation = fmt.Errorf("needed_by is %d ms before the deadline, expected at least %d", lead, mosaic.Spec.Duration)
+	}
+	require.ExpectedFailure(t, "prediction-delays-producer", violation)
+}
+
+func TestCutPostponesNoProducerPastNeededBy(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.submit("other/unrelated", 800, 30*second, 52*second)
+	s.submit("tile", 800, 20*second, 55*second, dependingOn())
+	s.submit("mosaic", 100, 20*second, 55*second, dependingOn("tile"))
+	s.advance(3 * second)
+	expectEqual(t, "power before the cut", s.sumPower(""), 1600)
+
+	s.publish("p0-c0", 1100)
+	s.advance(minute)
+
+	require.ExpectedFailure(t, "producer-is-postponed-past-need", s.checkStatus("mosaic", pb.Status_STATUS_SUCCEEDED))
 }

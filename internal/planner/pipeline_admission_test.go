@@ -1,10 +1,12 @@
 package planner
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/pipelines"
@@ -300,4 +302,42 @@ func TestPipelineIsRejectedWhileAnUrgentStageOfItsTenantWaitsForADevice(t *testi
 	s.advance(40 * minute)
 	s.expectStatus("begun-second", pb.Status_STATUS_SUCCEEDED)
 	s.expectStatus("plain-second", pb.Status_STATUS_SUCCEEDED)
+}
+
+func TestPipelinesThatFitAfterAGapWaitForTheContact(t *testing.T) {
+	s := newTestShard(t, 1, 2)
+	s.planGap(0, 30*second)
+	s.silentCells = map[string]bool{"p0-c0": true, "p0-c1": true}
+	s.advance(4 * second)
+	var violation error
+	prefixes := listRequestIDs("run", 3)
+	for _, prefix := range prefixes {
+		s.submitMany(prefix+"-tile", 2, 120, 10*second, minute, dependingOn())
+		s.submit(prefix+"-mosaic", 120, 10*second, minute, dependingOn(listRequestIDs(prefix+"-tile", 2)...))
+	}
+	s.advance(26 * second)
+	expectEqual(t, "power in the gap", s.sumPower(""), 0)
+
+	clear(s.silentCells)
+	s.advance(34 * second)
+
+	for _, prefix := range prefixes {
+		violation = errors.Join(violation, s.checkStatus(prefix+"-mosaic", pb.Status_STATUS_SUCCEEDED))
+	}
+	require.ExpectedFailure(t, "gap-rejects-fitting-pipelines", violation)
+}
+
+func TestStageThatSucceededBeforeItsConsumerCountsAsBegunWork(t *testing.T) {
+	s := newTestShard(t, 2, 1)
+	s.submit("busy", 1500, minute, 63*second, onPlatform("p0"))
+	s.submit("tile0", 1500, 10*second, 85*second, asBatch, onPlatform("p1"), dependingOn())
+	s.submit("tile1", 1500, 2*second, 85*second, asBatch, onPlatform("p0"), dependingOn())
+	s.submitMany("backlog", 20, 1500, 5*second, 24*hour, asBatch, onPlatform("p0"))
+	s.advance(11 * second)
+	s.expectStatus("tile0", pb.Status_STATUS_SUCCEEDED)
+
+	s.tryWithFinished(newSubmitCommand("mosaic", s.newSpec(1500, 15*second, 74*second, asBatch, onPlatform("p0"), dependingOn("tile0", "tile1"))))
+	s.advance(85 * second)
+
+	require.ExpectedFailure(t, "begun-pipeline-is-rejected", s.checkStatus("mosaic", pb.Status_STATUS_SUCCEEDED))
 }

@@ -142,3 +142,37 @@ func TestProfilesOfATenantAreBounded(t *testing.T) {
 		t.Errorf("the settings have %d bytes, expected 1 to 4096", byteCount)
 	}
 }
+
+func TestExtendedDeadlineRestoresTheDeclaredDuration(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.finishPrograms("earlier", 3)
+	s.submit("busy", 1500, 10*second, 13*second)
+	s.submit("job", 1000, declaredTime, 3*trueTime, mayOverrun)
+	expectEqual(t, "outcome before the update", s.tasks["job"].Decision.Outcome, deferred)
+
+	s.execute(newUpdateCommand("job", &pb.Amendment{Deadline: s.now + 10*declaredTime}))
+	s.advance(15 * second)
+
+	s.expectStatus("job", pb.Status_STATUS_STARTED)
+	var violation error
+	if plannedTime := ledger.ComputeTotalWork(s.tasks["job"]) / (1000 * watt); plannedTime < declaredTime {
+		violation = fmt.Errorf("planned time = %d ms, expected %d", plannedTime, declaredTime)
+	}
+	require.ExpectedFailure(t, "extended-deadline-keeps-short-plan", violation)
+}
+
+func TestStageThatIsShortenedLateListsTheChange(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.finishPrograms("earlier", 3)
+	s.submit("calibrate", 100, 20*second, 32*second, dependingOn())
+	s.submit("render", 100, 20*second, 32*second, mayOverrun, dependingOn("calibrate"))
+
+	s.advance(22 * second)
+
+	s.expectStatus("calibrate", pb.Status_STATUS_SUCCEEDED)
+	var violation error
+	if task := s.tasks["render"]; task.Decision.Outcome != rejected && !hasChange(task, umbrav1.ChangeKind_CHANGE_KIND_SHORTER_DURATION) {
+		violation = fmt.Errorf("decision = %v, expected a rejection or a shorter duration", task.Decision)
+	}
+	require.ExpectedFailure(t, "late-stage-is-shortened-silently", violation)
+}

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -163,4 +164,31 @@ func TestCutMakesNoTenantDominant(t *testing.T) {
 	s.publish("p0-c0", 1300)
 
 	expectEqual(t, "a new tenant has precedence", s.planner.isBelowFairShare(s.planner.getTenant("new")), false)
+}
+
+func TestFreedQuotaStartsTasksBehindWaitersBeyondTheShare(t *testing.T) {
+	s := newTestShard(t, 2, 1)
+	s.setQuota(&pb.Quota{Tenant: "a", RunningPower: 1000 * watt})
+	s.submit("b/neighbor", 100, hour, 24*hour, onPlatform("p0"))
+	s.setDraining("p1-c0", true)
+	s.submitMany("a/pinned", 6, 500, minute, 30*minute, onPlatform("p1"))
+	s.submitMany("a/short", 40, 500, 10*second, hour)
+	expectEqual(t, "outcome of a/pinned0", s.tasks["a/pinned0"].Decision.Outcome, deferred)
+	s.expectDecision("a/short39", deferred, "QUOTA_EXCEEDED")
+
+	var idleSeconds, maxIdleSeconds int
+	for range 180 {
+		if s.advance(second); s.sumPower("a/") == 1000 {
+			idleSeconds = 0
+		} else {
+			idleSeconds++
+		}
+		maxIdleSeconds = max(maxIdleSeconds, idleSeconds)
+	}
+
+	var violation error
+	if maxIdleSeconds > 1 {
+		violation = fmt.Errorf("quota was unused for %d consecutive seconds, expected at most 1", maxIdleSeconds)
+	}
+	require.ExpectedFailure(t, "freed-quota-stays-unused", violation)
 }

@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"fmt"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -8,6 +9,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -220,4 +222,23 @@ func TestResultOfAnAdoptedClaimSurvivesARestart(t *testing.T) {
 	if report := takeReport(h, (*pb.Report).GetExit); report.Instance.Epoch != claimed.Epoch || report.Interrupted {
 		t.Errorf("exit = %v, expected the success of epoch %d", report, claimed.Epoch)
 	}
+}
+
+func TestPartnerStartsAJobThatHasOutlastedItsDuration(t *testing.T) {
+	h := newHarness(t)
+	h.disconnect()
+	task := newDispatchedTask(1, 0)
+	task.Spec.MayOverrun, task.Cell, task.Dispatch.ResetEpoch, task.Dispatch.Partner = true, "a", 2, self
+	task.Lease, task.Reservation = &pb.Lease{Segments: task.Reservation}, nil
+	require.NoError(t, h.cell.AcceptHandoff("a", &pb.HandoffOffer{Task: task}))
+	h.cell.Advance(h.now)
+
+	h.complete(core.OperationSync, core.Result{})
+	h.elapse(second)
+
+	var violation error
+	if h.draw.Power != task.Spec.Power {
+		violation = fmt.Errorf("power = %d, expected %d", h.draw.Power, task.Spec.Power)
+	}
+	require.ExpectedFailure(t, "overrun-never-starts-on-partner", violation)
 }

@@ -1,12 +1,14 @@
 package core_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -236,4 +238,31 @@ func TestPrecopyRoundsEndOnceTheirPauseIsMostOfTheirTime(t *testing.T) {
 		h.complete(core.OperationReplicate, core.Result{Receipts: []*pb.Receipt{{Cell: "a"}, {Cell: "b"}}, BytesSent: round.sentBytes})
 	}
 	h.capture(core.PurposeHandoff)
+}
+
+func TestPrecopyThatAGapInterruptsBlocksNoLocalPoint(t *testing.T) {
+	h, task, _ := startGrantedJob(t)
+	h.connect(task, newObject(1, nil))
+	task.Move = newMove(7)
+	h.put(task)
+	h.capture(core.PurposePrecopy)
+	h.disconnect()
+
+	h.cell.RequestLocalPoint(1, 1)
+	h.cell.Advance(h.now)
+
+	violation := errors.New("no recovery point was captured in a gap of 60 s")
+	for range 60 {
+		if capture := h.findOperation(core.OperationCapture); capture != nil && capture.Purpose == core.PurposePeriodic {
+			violation = nil
+			break
+		} else if capture != nil {
+			h.capture(core.PurposePrecopy)
+		}
+		if h.findOperation(core.OperationReplicate) != nil {
+			h.replicate() // The gap is one of the crosslink too.
+		}
+		h.elapse(second)
+	}
+	require.ExpectedFailure(t, "interrupted-move-blocks-saves", violation)
 }

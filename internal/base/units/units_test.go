@@ -1,9 +1,13 @@
 package units
 
 import (
+	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
 
 func checkParser[Value comparable](t *testing.T, parse func(string) (Value, error), valid map[string]Value, invalid ...string) {
@@ -55,4 +59,15 @@ func TestFormatQuantities(t *testing.T) {
 			t.Errorf("formatted %q, expected %q", test[0], test[1])
 		}
 	}
+}
+
+func TestRateInBytesIsNotReadAsBits(t *testing.T) {
+	var violation error
+	for text, expected := range map[string]float64{"100MBps": 800e6, "1KB/s": 8e3, "1B/s": 8} {
+		// A refusal is correct too.
+		if actual, err := ParseBitRate(text); err == nil && actual != expected {
+			violation = errors.Join(violation, fmt.Errorf("ParseBitRate(%q) = %v, expected %v", text, actual, expected))
+		}
+	}
+	require.ExpectedFailure(t, "byte-rate-is-read-as-bits", violation)
 }

@@ -1,6 +1,8 @@
 package device
 
 import (
+	"debug/elf"
+	"encoding/binary"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -45,4 +47,52 @@ func TestJobIsEndedIfItsDeviceDrawsLaterInSuspension(t *testing.T) {
 	claim.SetRunning(false, func(error) { isEnded.Store(true) })
 
 	require.WaitUntil(t, "the job is ended", isEnded.Load)
+}
+
+func writeSpec(t *testing.T, spec string) string {
+	specPath := filepath.Join(t.TempDir(), "cdi.yaml")
+	require.NoError(t, os.WriteFile(specPath, []byte("kind: example.com/gpu\n"+spec), 0o600))
+	return specPath
+}
+
+func TestDevicesMayShareAControlNode(t *testing.T) {
+	specPath := writeSpec(t, `devices:
+- {name: a, containerEdits: {deviceNodes: [{path: /dev/null}, {path: /dev/zero}]}}
+- {name: b, containerEdits: {deviceNodes: [{path: /dev/null}, {path: /dev/urandom}]}}`)
+	for _, name := range []string{"a", "b"} {
+		_, _, err := readSpec(specPath, []string{name})
+		require.NoError(t, err)
+	}
+
+	_, _, err := readSpec(specPath, []string{"a", "b"})
+
+	require.ExpectedFailure(t, "shared-device-node-is-refused", err)
+}
+
+// writeLibrary returns the path of a file that has only header.
+func writeLibrary(t *testing.T, header any) string {
+	libraryPath := filepath.Join(t.TempDir(), "libgpu.so")
+	require.NoError(t, os.WriteFile(libraryPath, require.Value(binary.Append(nil, binary.LittleEndian, header)), 0o600))
+	require.NoError(t, require.Value(elf.Open(libraryPath)).Close())
+	return libraryPath
+}
+
+func TestLibraryOf32BitsHidesNoneOf64Bits(t *testing.T) {
+	newIdentifier := func(class elf.Class) [elf.EI_NIDENT]byte {
+		return [elf.EI_NIDENT]byte{0x7f, 'E', 'L', 'F', byte(class), byte(elf.ELFDATA2LSB), byte(elf.EV_CURRENT)}
+	}
+	path64 := writeLibrary(t, elf.Header64{Ident: newIdentifier(elf.ELFCLASS64), Type: uint16(elf.ET_DYN), Version: uint32(elf.EV_CURRENT)})
+	path32 := writeLibrary(t, elf.Header32{Ident: newIdentifier(elf.ELFCLASS32), Type: uint16(elf.ET_DYN), Version: uint32(elf.EV_CURRENT)})
+	specPath := writeSpec(t, fmt.Sprintf(`devices: [{name: a, containerEdits: {deviceNodes: [{path: /dev/null}]}}]
+containerEdits:
+  mounts: [{hostPath: %q, containerPath: /usr/lib/libgpu.so}, {hostPath: %q, containerPath: /usr/lib32/libgpu.so}]`, path64, path32))
+
+	_, accesses, err := readSpec(specPath, []string{"a"})
+
+	require.NoError(t, err)
+	var violation error
+	if actual := accesses[0].Mounts[LibraryDirectory+"/libgpu.so"]; actual != path64 {
+		violation = fmt.Errorf("library = %s, expected %s", actual, path64)
+	}
+	require.ExpectedFailure(t, "device-library-has-wrong-class", violation)
 }

@@ -3,11 +3,14 @@ package exec
 import (
 	"os"
 	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/driver"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
 func TestPatternsMatchAsInAShell(t *testing.T) {
@@ -26,4 +29,20 @@ func TestPatternsMatchAsInAShell(t *testing.T) {
 			t.Errorf("%s matches %v, expected %s", pattern, matches, expected)
 		}
 	}
+}
+
+func TestFailureFileBeyondTheLimitDropsNoSmallerMatch(t *testing.T) {
+	workingDirectory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(workingDirectory, "dump"), nil, 0o600))
+	require.NoError(t, os.Truncate(filepath.Join(workingDirectory, "dump"), maxFailureBytes+1))
+	require.NoError(t, os.WriteFile(filepath.Join(workingDirectory, "error.log"), []byte("cause"), 0o600))
+	checkLogIsKept := func(failurePaths ...string) error {
+		job := driver.Job{Task: &ledgerpb.Task{Spec: &ledgerpb.Spec{FailurePaths: failurePaths}}, ResultDirectory: t.TempDir(), ScratchDirectory: t.TempDir()}
+		keepFailureFiles(t.Context(), job, workingDirectory, false)
+		_, err := os.Stat(filepath.Join(locateFailureDirectory(job), "error.log"))
+		return err
+	}
+	require.NoError(t, checkLogIsKept("e*"))
+
+	require.ExpectedFailure(t, "large-file-drops-failure-files", checkLogIsKept("*"))
 }

@@ -1,8 +1,13 @@
 package sandbox
 
 import (
+	"fmt"
+	"runtime"
 	"testing"
 	"time"
+
+	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/driver/cgroup"
 )
 
 func TestCPUMeterCountsEachProcessOnce(t *testing.T) {
@@ -58,4 +63,17 @@ func TestIdleJobSavesOnlyOnePeriodOfItsBudget(t *testing.T) {
 	if delay := budget.computeDelay(1); !budget.isExhausted || delay.Round(time.Millisecond) != 2*throttlePeriod {
 		t.Errorf("isExhausted = %t, delay = %v, expected a stop of %v", budget.isExhausted, delay, 2*throttlePeriod)
 	}
+}
+
+func TestGrantOfEveryCoreOfTheAgentIsStillALimit(t *testing.T) {
+	// runtime.NumCPU counts only the agent's affinity mask, which a job can widen.
+	coreLimit := float64(runtime.NumCPU())
+
+	rate := directive{Share: 1, CoreLimit: coreLimit}.computeRate()
+
+	var violation error
+	if rate == cgroup.NoCoreLimit || rate > coreLimit {
+		violation = fmt.Errorf("rate = %v cores, expected at most %v", rate, coreLimit)
+	}
+	require.ExpectedFailure(t, "affinity-escapes-power-limit", violation)
 }

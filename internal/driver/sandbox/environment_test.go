@@ -136,3 +136,16 @@ assert open("`+directory+`/file").read() == "2"`)
 	require.NoError(t, os.WriteFile(filepath.Join(p.directory, "upgraded"), nil, 0o644))
 	p.requireSuccess()
 }
+
+func TestCgroupViewOfVersion1HasBothMemoryLimits(t *testing.T) {
+	files := listCgroupFiles(Spec{MemoryBytes: 400e6}, false)
+	if limit := files["memory/memory.limit_in_bytes"]; limit != "400000000" {
+		t.Fatalf("memory.limit_in_bytes = %q, expected 400000000", limit)
+	}
+
+	var violation error
+	if files["memory/memory.soft_limit_in_bytes"] == "" {
+		violation = errors.New("the view lacks memory.soft_limit_in_bytes, without which libuv ignores the limit")
+	}
+	require.ExpectedFailure(t, "node-ignores-memory-limit", violation)
+}

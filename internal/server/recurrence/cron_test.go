@@ -1,6 +1,7 @@
 package recurrence
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -64,4 +65,33 @@ func TestCatchUpPolicies(t *testing.T) {
 			t.Errorf("%s at %s: runs = %v and schedule = {%v}, expected %v, the others skipped, and the next at 03:00", c.policy, c.now, actual, schedule, c.expected)
 		}
 	}
+}
+
+func checkCronOccurrences(trigger *umbrav1.Trigger, start string, expected ...string) error {
+	parsed, next := require.Value(parseCron(trigger)), parseTime(start)
+	var actual []string
+	for range expected {
+		next = parsed.findNext(next)
+		actual = append(actual, next.UTC().Format(time.RFC3339))
+	}
+	if !slices.Equal(actual, expected) {
+		return fmt.Errorf("{%v} occurs at %v, expected %v", trigger, actual, expected)
+	}
+	return nil
+}
+
+func TestEachTimeOfAnOmittedHourOccursAnHourLater(t *testing.T) {
+	const start = "2027-03-27T12:00:00Z"
+	expected := []string{"2027-03-28T01:00:00Z", "2027-03-28T01:30:00Z"}
+	require.NoError(t, checkCronOccurrences(&umbrav1.Trigger{Cron: "0,30 3 * * *", TimeZone: "Europe/Berlin"}, start, expected...))
+
+	require.ExpectedFailure(t, "cron-loses-times-in-omitted-hour", checkCronOccurrences(&umbrav1.Trigger{Cron: "0,30 2 * * *", TimeZone: "Europe/Berlin"}, start, expected...))
+}
+
+func TestHourlyExpressionOccursOnADayWithoutMidnight(t *testing.T) {
+	// Daylight saving time began in Cairo on 2024-04-26 at 00:00.
+	const start = "2024-04-20T12:00:00Z"
+	require.NoError(t, checkCronOccurrences(&umbrav1.Trigger{Cron: "0 * * * THU", TimeZone: "Africa/Cairo"}, start, "2024-04-24T22:00:00Z"))
+
+	require.ExpectedFailure(t, "hourly-cron-omits-day", checkCronOccurrences(&umbrav1.Trigger{Cron: "0 * * * FRI", TimeZone: "Africa/Cairo"}, start, "2024-04-25T22:00:00Z"))
 }

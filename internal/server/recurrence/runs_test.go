@@ -107,19 +107,10 @@ func (s *faultyShard) submitRequests(_ context.Context, requests []*umbrav1.Subm
 func simulateLeaders(t *testing.T, seed uint64, ignoresRevisions bool) (violations []string) {
 	const occurrenceCount, interval = 20, 10 * time.Second
 	synctest.Test(t, func(t *testing.T) {
-		shard := &faultyShard{ignoresRevisions: ignoresRevisions, random: rand.New(rand.NewPCG(seed, 0)), settings: map[string]*ledgerpb.Setting{}, specs: map[string]*umbrav1.TaskSpec{}}
-		view := &directory.View{Directory: directory.Directory{Directory: &directorypb.Directory{SealingKeys: [][]byte{seal.GenerateKey()}}}}
-		schedules := &Schedules{
-			Shards: shardclient.Client{Transport: shard}, LoadView: func() *directory.View { return view }, SubmitRequests: shard.submitRequests,
-			PinArtifacts: func(context.Context, string, []string) error { return nil },
-		}
-		key, createdAt := tenantstore.Key{Tenant: "a", Name: "tick"}, time.Now()
-		schedule := &umbrav1.Schedule{Name: key.Name, Trigger: &umbrav1.Trigger{Cron: fmt.Sprint("@every ", interval)}}
-		for _, requestID := range []string{"x", "y"} {
-			spec := &umbrav1.TaskSpec{PowerWatts: 1, Duration: durationpb.New(time.Second), Driver: &umbrav1.TaskSpec_Synthetic{Synthetic: &umbrav1.SyntheticJob{}}}
-			schedule.Tasks = append(schedule.Tasks, &umbrav1.ScheduledTask{RequestId: requestID, Spec: spec, Deadline: durationpb.New(time.Hour)})
-		}
-		require.NoError(t, schedules.CreateSchedule(t.Context(), tenantstore.Call{}, key, schedule, false))
+		schedules, shard := newTestSchedules()
+		shard.ignoresRevisions, shard.random = ignoresRevisions, rand.New(rand.NewPCG(seed, 0))
+		createdAt := time.Now()
+		require.NoError(t, schedules.CreateSchedule(t.Context(), tenantstore.Call{}, testKey, newTestSchedule(interval), false))
 		shard.isFaulty = true
 		var leaders sync.WaitGroup
 		for range 3 {
@@ -136,7 +127,7 @@ func simulateLeaders(t *testing.T, seed uint64, ignoresRevisions bool) (violatio
 
 		violations = shard.violations
 		expectedCount := int(time.Since(createdAt) / interval)
-		if runCount := require.Value(schedules.GetSchedule(t.Context(), key)).RunCount; int(runCount) != expectedCount || len(shard.specs) != 2*expectedCount {
+		if runCount := require.Value(schedules.GetSchedule(t.Context(), testKey)).RunCount; int(runCount) != expectedCount || len(shard.specs) != 2*expectedCount {
 			violations = append(violations, fmt.Sprintf("%d runs with %d tasks, expected %d with 2 each", runCount, len(shard.specs), expectedCount))
 		}
 	})
@@ -152,4 +143,170 @@ func TestEachOccurrenceIsSubmittedOnceByRivalLeaders(t *testing.T) {
 	if len(simulateLeaders(t, 0, true)) == 0 {
 		t.Error("the check passes although the shard ignores revisions")
 	}
+}
+
+var testKey = tenantstore.Key{Tenant: "a", Name: "tick"}
+
+// newTestSchedules returns schedules on a shard without faults.
+func newTestSchedules() (*Schedules, *faultyShard) {
+	shard := &faultyShard{random: rand.New(rand.NewPCG(0, 0)), settings: map[string]*ledgerpb.Setting{}, specs: map[string]*umbrav1.TaskSpec{}}
+	view := &directory.View{Directory: directory.Directory{Directory: &directorypb.Directory{SealingKeys: [][]byte{seal.GenerateKey()}}}}
+	return &Schedules{
+		Shards: shardclient.Client{Transport: shard}, LoadView: func() *directory.View { return view }, SubmitRequests: shard.submitRequests,
+		PinArtifacts: func(context.Context, string, []string) error { return nil },
+	}, shard
+}
+
+// newTestSchedule returns the schedule of testKey, with the tasks x and y.
+func newTestSchedule(interval time.Duration) *umbrav1.Schedule {
+	schedule := &umbrav1.Schedule{Name: testKey.Name, Trigger: &umbrav1.Trigger{Cron: fmt.Sprint("@every ", interval)}}
+	for _, requestID := range []string{"x", "y"} {
+		spec := &umbrav1.TaskSpec{PowerWatts: 1, Duration: durationpb.New(time.Second), Driver: &umbrav1.TaskSpec_Synthetic{Synthetic: &umbrav1.SyntheticJob{}}}
+		schedule.Tasks = append(schedule.Tasks, &umbrav1.ScheduledTask{RequestId: requestID, Spec: spec, Deadline: durationpb.New(time.Hour)})
+	}
+	return schedule
+}
+
+func TestChangeOfCatchUpKeepsTheNextOccurrence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		schedules, _ := newTestSchedules()
+		schedule := newTestSchedule(24 * time.Hour)
+		require.NoError(t, schedules.CreateSchedule(t.Context(), tenantstore.Call{}, testKey, schedule, false))
+		expected := require.Value(schedules.GetSchedule(t.Context(), testKey)).NextTime.AsTime()
+		time.Sleep(time.Hour)
+
+		schedule.Trigger.CatchUp = umbrav1.CatchUpPolicy_CATCH_UP_POLICY_LATEST
+		require.NoError(t, schedules.CreateSchedule(t.Context(), tenantstore.Call{}, testKey, schedule, true))
+
+		var violation error
+		if actual := require.Value(schedules.GetSchedule(t.Context(), testKey)).NextTime.AsTime(); !actual.Equal(expected) {
+			violation = fmt.Errorf("next_time = %v, expected %v", actual, expected)
+		}
+		require.ExpectedFailure(t, "changed-catch-up-loses-occurrences", violation)
+	})
+}
+
+func TestPendingRunRepeatsNoTaskThatHasExpired(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		schedules, shard := newTestSchedules()
+		var createdIDs []string
+		// The tenant's quota is one live task.
+		hasLiveTask := false
+		schedules.SubmitRequests = func(_ context.Context, requests []*umbrav1.SubmitTaskRequest) []error {
+			errs := make([]error, len(requests))
+			for index, request := range requests {
+				switch {
+				case shard.specs[request.RequestId] != nil:
+				case hasLiveTask:
+					errs[index] = status.Error(codes.ResourceExhausted, "live_tasks")
+				default:
+					shard.specs[request.RequestId], hasLiveTask, createdIDs = request.Spec, true, append(createdIDs, request.RequestId)
+				}
+			}
+			return errs
+		}
+		require.NoError(t, schedules.CreateSchedule(t.Context(), tenantstore.Call{}, testKey, newTestSchedule(time.Hour), false))
+		time.Sleep(time.Hour)
+
+		for range 2 {
+			if err := schedules.AdvanceSchedules(t.Context()); status.Code(err) != codes.ResourceExhausted {
+				require.NoError(t, err)
+			}
+			// The task ends, and its retention passes.
+			hasLiveTask = false
+			clear(shard.specs)
+		}
+
+		if len(createdIDs) != 2 {
+			t.Fatalf("created tasks = %v, expected 2", createdIDs)
+		}
+		var violation error
+		if createdIDs[0] == createdIDs[1] {
+			violation = fmt.Errorf("created tasks = %v, expected each once", createdIDs)
+		}
+		require.ExpectedFailure(t, "pending-run-repeats-tasks", violation)
+	})
+}
+
+// recordingShard applies each TaskCall at most once, and has every submitted task unfinished for 1 s.
+type recordingShard struct {
+	*faultyShard
+	callIDs []uint64
+	// submittedAt is the time of the last submission.
+	submittedAt time.Time
+}
+
+func (s *recordingShard) ExecuteBatch(ctx context.Context, shard uint32, commands []*ledgerpb.Command) ([]*ledgerpb.Result, error) {
+	if call := commands[0].TaskCall; call != nil {
+		if slices.Contains(s.callIDs, call.Id) {
+			return []*ledgerpb.Result{{}}, nil
+		}
+		s.callIDs = append(s.callIDs, call.Id)
+	}
+	return s.faultyShard.ExecuteBatch(ctx, shard, commands)
+}
+
+func (s *recordingShard) Query(ctx context.Context, shard uint32, query *shardpb.Query) (*shardpb.QueryResult, error) {
+	if query.GetTasks() != nil && time.Since(s.submittedAt) < time.Second {
+		return &shardpb.QueryResult{Tasks: []*ledgerpb.Task{{Status: ledgerpb.Status_STATUS_STARTED}}}, nil
+	}
+	return s.faultyShard.Query(ctx, shard, query)
+}
+
+func TestDelayedAttemptOfAnUnchangedCallUndoesNoReplacement(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		schedules, shard := newTestSchedules()
+		schedules.Shards.Transport = &recordingShard{faultyShard: shard}
+		createSchedule := func(callID uint64, interval time.Duration) {
+			call := tenantstore.Call{TaskCall: &ledgerpb.TaskCall{Tenant: testKey.Tenant, Id: callID}}
+			require.NoError(t, schedules.CreateSchedule(t.Context(), call, testKey, newTestSchedule(interval), true))
+		}
+		createSchedule(1, time.Hour)
+		createSchedule(2, time.Hour)
+		createSchedule(3, time.Minute)
+
+		createSchedule(2, time.Hour)
+
+		var violation error
+		if cron := require.Value(schedules.GetSchedule(t.Context(), testKey)).Trigger.Cron; cron != "@every 1m0s" {
+			violation = fmt.Errorf("cron = %q, expected that of the replacement", cron)
+		}
+		require.ExpectedFailure(t, "unchanged-call-undoes-later-call", violation)
+	})
+}
+
+func TestRestoreRepeatsRunsThatHadNoOverlap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const runCount = 5
+		schedules, shard := newTestSchedules()
+		transport := &recordingShard{faultyShard: shard}
+		schedules.Shards.Transport, schedules.LoadView().ShardCount = transport, 1
+		schedules.SubmitRequests = func(ctx context.Context, requests []*umbrav1.SubmitTaskRequest) []error {
+			transport.submittedAt = time.Now()
+			return shard.submitRequests(ctx, requests)
+		}
+		advanceFor := func(duration time.Duration) {
+			for range duration / RoundInterval {
+				time.Sleep(RoundInterval)
+				require.NoError(t, schedules.AdvanceSchedules(t.Context()))
+			}
+		}
+		schedule := newTestSchedule(time.Minute)
+		schedule.Overlap = umbrav1.OverlapPolicy_OVERLAP_POLICY_SKIP
+		require.NoError(t, schedules.CreateSchedule(t.Context(), tenantstore.Call{}, testKey, schedule, false))
+		backup := maps.Clone(shard.settings)
+		advanceFor(runCount*time.Minute + 10*time.Second)
+		if len(shard.specs) != 2*runCount {
+			t.Fatalf("%d tasks before the restore, expected %d", len(shard.specs), 2*runCount)
+		}
+
+		shard.settings, shard.specs = backup, map[string]*umbrav1.TaskSpec{}
+		advanceFor(30 * time.Second)
+
+		var violation error
+		if len(shard.specs) != 2*runCount {
+			violation = fmt.Errorf("%d tasks after the restore, expected %d", len(shard.specs), 2*runCount)
+		}
+		require.ExpectedFailure(t, "restore-skips-repeated-runs", violation)
+	})
 }

@@ -1,8 +1,11 @@
 package submission
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory/directorypb"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -62,4 +65,25 @@ func TestTaskLeavesAHomeWhoseNextContactIsTooLate(t *testing.T) {
 			t.Errorf("%s: command = {%v}, expected isForwarded=%t", name, submit, test.isForwarded)
 		}
 	}
+}
+
+func TestShardWhoseCellsAreTooSmallIsNotEligible(t *testing.T) {
+	view := directory.NewView(directory.Directory{Directory: &directorypb.Directory{
+		Shards: []*directorypb.Shard{{}, {}}, Platforms: map[string]uint32{"p0": 0, "p1": 1},
+	}})
+	router := &Router{}
+	router.RecordProbe(0, &shardpb.QueryResult{MaxCellPower: 600_000})
+	router.RecordProbe(1, &shardpb.QueryResult{MaxCellPower: 1_800_000})
+	if shards := router.ListEligibleShards(view, &ledgerpb.Spec{Power: 500_000, MinPower: 500_000}); len(shards) != 2 {
+		t.Fatalf("eligible shards of a small task = %v, expected both", shards)
+	}
+
+	// A new group goes to any of these by its hash, and never overflows.
+	shards := router.ListEligibleShards(view, &ledgerpb.Spec{Power: 1_000_000, MinPower: 1_000_000})
+
+	var violation error
+	if !slices.Equal(shards, []uint32{1}) {
+		violation = fmt.Errorf("eligible shards = %v, expected only 1", shards)
+	}
+	require.ExpectedFailure(t, "routing-ignores-cell-size", violation)
 }

@@ -1,7 +1,10 @@
 package objectstore
 
 import (
+	"archive/tar"
+	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -56,4 +59,31 @@ func TestReadChecksTheResponseThatContinuesIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestArchiveHasNoFileAboveAnother(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(writer, "<ListBucketResult><Contents><Key>day/tiles</Key></Contents><Contents><Key>day/tiles/0</Key></Contents></ListBucketResult>")
+	}))
+	defer server.Close()
+	t.Setenv("AWS_ENDPOINT_URL_S3", server.URL)
+	t.Setenv("AWS_REGION", "local")
+	t.Setenv("AWS_ACCESS_KEY_ID", "tester")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "tester-secret")
+	prefix := require.Value(Open("s3://data/day/"))
+	var archive bytes.Buffer
+
+	err := prefix.WriteArchive(t.Context(), &archive)
+
+	// An error that names the key is correct too.
+	if err != nil && !strings.Contains(err.Error(), "tiles") {
+		t.Fatal(err)
+	}
+	var violation error
+	if err == nil {
+		if header := require.Value(tar.NewReader(&archive).Next()); header.Name == "tiles" && header.Typeflag != tar.TypeDir {
+			violation = errors.New(`the archive has the file "tiles", expected a directory for "tiles/0"`)
+		}
+	}
+	require.ExpectedFailure(t, "s3-marker-breaks-artifact", violation)
 }
