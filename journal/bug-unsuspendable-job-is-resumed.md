@@ -16,3 +16,5 @@
 **Regressions of the first fix,** from a sweep of the save workload. In seed 9100292, a job in automatic mode was saved and restarted three times, each time with seconds of power left; only a job that needs
 its stop signal now saves early. In seed 9100727, an extension had consumed the stop reserve, so the job lost its work; an extension now ends a grace period before its profile (`keepStopReserve`).
 In contention seed 9200694, a job that saved at each eviction was planned for only 1 s more each time, and restarted six times; the doubling now also follows a save.
+An independent test of the fix found a third on real processes. A job that had lost milliseconds in its checkpoint calls was signalled a grace period before the end of its reservation, and rejected, although it
+would have exited in time. Only an extended job now saves early. One that is merely behind keeps its reservation, and loses its unsaved work if it has not exited by then.

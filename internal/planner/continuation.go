@@ -38,10 +38,12 @@ func (p *Planner) retryStartedTask(now int64, old *ledgerpb.Task) {
 }
 
 // evictUninterruptibleJob gives old, a started task that no profile can cover, an eviction if it forbids suspension and has
-// none. A job that needs its stop signal then saves before its profile ends, and any other after that. It reports whether it has replaced the record.
+// none. A job that is extended and needs its stop signal then saves before its profile ends. Any other may yet exit in time, so it
+// keeps that profile, and saves afterwards if it can. It reports whether it has replaced the record.
 func (p *Planner) evictUninterruptibleJob(now int64, old *ledgerpb.Task) bool {
 	hasPower := lifecycle.GetReservationEnd(old) > now
-	if !old.Spec.ForbidSuspension || old.Eviction != nil || ledger.HasJobExited(old) || lifecycle.ComputeUncoveredWork(old) == 0 || hasPower && !ledger.SavesOnStopSignal(old) {
+	if !old.Spec.ForbidSuspension || old.Eviction != nil || ledger.HasJobExited(old) || lifecycle.ComputeUncoveredWork(old) == 0 ||
+		hasPower && (!isExtended(old) || !ledger.SavesOnStopSignal(old)) {
 		return false
 	}
 	task := lifecycle.CopyTask(old)

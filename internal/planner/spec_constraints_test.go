@@ -129,6 +129,20 @@ func TestSavedJobThatForbidsSuspensionRestartsWithTwiceItsRunTime(t *testing.T) 
 	expectEqual(t, "estimated_duration", s.tasks["job"].EstimatedDuration, 2*(5*second+ledger.OverrunGrace))
 }
 
+func TestJobThatForbidsSuspensionKeepsItsReservationAlthoughItIsBehind(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.hasManualExits = true
+	job := s.submit("job", 1000, 20*second, 45*second, asProgram, withoutSuspension, withGracePeriod(10*second))
+	s.submit("next", 1500, 30*second, 52*second, asCritical, withoutSuspension, startingAt(lifecycle.GetReservationEnd(job)))
+	s.advance(5 * second)
+
+	s.execute(s.newProgressCommand(job, job.Spec.Power*4*second))
+	s.advance(14 * second)
+
+	expectEqual(t, "phase", s.tasks["job"].Phase, ledger.PhaseActive)
+	expectEqual(t, "epoch", s.tasks["job"].Epoch, 1)
+}
+
 func TestRepeatedDecisionIsRefused(t *testing.T) {
 	s := newTestShard(t, 1, 1)
 	s.submit("producer", 100, minute, hour, dependingOn())

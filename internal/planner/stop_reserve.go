@@ -50,12 +50,16 @@ func (p *Planner) addStopReserve(now int64, task *ledgerpb.Task, cell *cellEntry
 	}
 }
 
+// isExtended reports whether the job has asked for more run time than it was planned for.
+func isExtended(task *ledgerpb.Task) bool {
+	return ledger.ComputeTotalWork(task) > task.Spec.Power*max(ledger.GetInitialDuration(task), task.EstimatedDuration)
+}
+
 // keepStopReserve shortens the extension of task, a new record, so that its job asks for the next one a grace period before profile ends.
 // It returns false if that leaves no extension, and the job still has the power to save now. A job at its time limit or its deadline will ask for none.
 func keepStopReserve(now int64, task *ledgerpb.Task, profile []timeline.Grant) bool {
 	spec, totalWork := task.Spec, ledger.ComputeTotalWork(task)
-	isExtended := totalWork > spec.Power*max(ledger.GetInitialDuration(task), task.EstimatedDuration)
-	if !isExtended || !ledger.HasStopReserve(spec) || !ledger.SavesOnStopSignal(task) || ledger.IsAtTimeLimit(spec, totalWork, getEnd(profile)) {
+	if !isExtended(task) || !ledger.HasStopReserve(spec) || !ledger.SavesOnStopSignal(task) || ledger.IsAtTimeLimit(spec, totalWork, getEnd(profile)) {
 		return true
 	}
 	availableWork := ledger.SumWork(lifecycle.ToSegments(profile), now, getEnd(profile)-spec.StopGracePeriod-lifecycle.ProfilePadding)
