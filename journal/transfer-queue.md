@@ -69,3 +69,5 @@ A also ended with 3,110 tasks past their deadlines, and its three evacuations sa
 **The silent slowdowns are open,** as `saturated-leader-delays-stop`, which `TestStoppedJobIsDecidedAlthoughItsReportWaitsInTheQueue` shows. In the four of A that were traced, a borrower lost its lease, and was rejected 6 to 24 s later. By the source, `RequestStop` leaves the decision until the cell's `StopReport`.
 That waits in the queue of a leader whose loop is saturated, over half of it by `reconcileTransaction`: A had up to 98,000 queued reports. The first 20 of C are from 519 to 531 s, and its queue had 11,000 at 551 s.
 Serving a `StopReport` first was rejected without a run, since it would overtake the last checkpoint of its own job. Ordering the reports for each task only, or a cheaper leader, remains to be tried.
+
+The first nine minutes of A were played again with the bound on reports of slow copies, and were not checked. At 549 s the queue had 14,000 reports instead of 55,000, but at 238 s it had 50,000 instead of 21,000. So that bound alone does not end the backlog.
