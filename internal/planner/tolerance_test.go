@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -182,4 +183,27 @@ func TestToleratedFailureExpiresAfterItsConsumer(t *testing.T) {
 	m.advance(minute)
 
 	expectEqual(t, "the failed task's object exists", m.state.Object(failed.Id) != nil, false)
+}
+
+func TestFailuresInAWidePipelineStarveNoLaterStage(t *testing.T) {
+	const tileCount, consumerCount, tickCount = 1000, 100, 100
+	s := newTestShard(t, 1, 1)
+	tileIDs := listRequestIDs("tile", tileCount)
+	s.submitMany("tile", tileCount, 100, minute, 24*hour, dependingOn(), startingAt(s.now+hour))
+	s.submitMany("mosaic", consumerCount, 100, minute, 24*hour, dependingOn(tileIDs...), func(spec *pb.Spec) {
+		spec.Pipeline.Tolerance = &pb.FailureTolerance{MaxFailedCount: tileCount / 2}
+	})
+	s.submitChain("other/stage", 2, 100, minute, hour)
+	s.advance(5 * second)
+	s.tryCommand(newExitCommand(s.tasks["other/stage0"], &pb.ExitReport{}))
+	s.expectStatus("other/stage0", pb.Status_STATUS_SUCCEEDED)
+
+	for _, requestID := range tileIDs[:tickCount] {
+		s.tryCommand(&pb.Command{Kind: &pb.Command_Cancel{Cancel: newKey(requestID)}})
+		s.now++
+		s.planner.Tick(s.now)
+		s.collectChanges()
+	}
+
+	require.ExpectedFailure(t, "tolerant-fan-in-starves-pipelines", s.checkStatus("other/stage1", pb.Status_STATUS_STARTED))
 }

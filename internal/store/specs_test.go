@@ -1,6 +1,8 @@
 package store
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -121,4 +123,41 @@ func TestAmendedSpecWithoutAmendmentRowsKeepsItsValues(t *testing.T) {
 	if deadline := openFixture(t, config).state.Task(1).Spec.Deadline; deadline != 2000 {
 		t.Errorf("deadline = %d, expected the amended 2000", deadline)
 	}
+}
+
+func TestFeedHasTheFailedDependenciesOfEachRevision(t *testing.T) {
+	config := Config{FS: vfs.NewMem()}
+	f := openFixture(t, config)
+	task := &ledgerpb.Task{Id: 1, Tenant: "a", RequestId: "stage", Status: pending, Decision: &ledgerpb.Decision{Version: 1}, Spec: &ledgerpb.Spec{
+		Exec:     &umbrav1.ExecJob{Command: []string{strings.Repeat("x", ledger.MaxInlineSpecBytes)}},
+		Pipeline: &ledgerpb.Pipeline{DependsOn: []string{"tile0", "tile1"}, BlockerIds: []uint64{8, 9}, Tolerance: &ledgerpb.FailureTolerance{MaxFailedCount: 1}},
+	}}
+	const revisionCount = 3
+	for range revisionCount {
+		task = ledger.CopyMessage(task)
+		if task.Revision++; task.Revision == revisionCount {
+			spec := ledger.ReviseSpec(task)
+			spec.Pipeline = &ledgerpb.Pipeline{DependsOn: spec.Pipeline.DependsOn, Tolerance: spec.Pipeline.Tolerance}
+			ledger.SetFailedDependencies(spec, []string{"tile0"})
+		}
+		f.commitOmittingSpec(task, true)
+	}
+	// The recent commits in memory have their specs.
+	require.NoError(t, f.Flush())
+	f.close()
+	f = openFixture(t, config)
+
+	var failedCounts []int
+	for len(failedCounts) < revisionCount {
+		for _, transaction := range require.Value(f.ReadFeed(t.Context(), uint64(len(failedCounts)))) {
+			require.Value(f.RestoreSpec(transaction.Tasks[0]))
+			failedCounts = append(failedCounts, len(transaction.Tasks[0].Spec.Pipeline.Tolerance.FailedRequestIds))
+		}
+	}
+
+	var violation error
+	if expected := []int{0, 0, 1}; !slices.Equal(failedCounts, expected) {
+		violation = fmt.Errorf("failed dependencies by revision = %v, expected %v", failedCounts, expected)
+	}
+	require.ExpectedFailure(t, "replay-shows-later-dependencies", violation)
 }
