@@ -9,3 +9,6 @@
 **Fix.** It [decides the exit](restored-exits.md) with the function of the live ledger.
 
 **Test.** `TestRestoreDecidesAnExitAsTheLiveLedgerDoes`.
+
+**Second fix.** An independent test of that fix found the same for a result that 0.4.0 had stored, whose label has no ancestry. The inference for those now follows `retry-on` too (`TestRestoreFollowsRetryOnForAResultWithoutAncestry`).
+Such a label does not show a lack of memory, so a job that its agent ended still counts as retried if the task could get more.

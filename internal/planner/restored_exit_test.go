@@ -45,6 +45,18 @@ func TestRestoreDecidesAnExitAsTheLiveLedgerDoes(t *testing.T) {
 	}
 }
 
+func TestRestoreFollowsRetryOnForAResultWithoutAncestry(t *testing.T) {
+	for exitCode, expected := range map[int32]pb.Status{0: pb.Status_STATUS_FAILED, 1: pb.Status_STATUS_FAILED, 75: pb.Status_STATUS_PENDING} {
+		s := newTestShard(t, len(restoredCells), 1)
+		task := s.submit("job", 100, minute, 10*hour, asProgram, func(spec *pb.Spec) { spec.MaxAttempts, spec.Retry = 3, &pb.RetryPolicy{ExitCodes: []int32{75}} })
+		s.restore(minute)
+
+		s.sendInventories(newStoredResult(task, 1, 1, 0, &pb.StoredExit{AttemptNumber: 1, ExitCode: exitCode, Failure: "a declared output is missing"}))
+
+		s.expectStatus("job", expected)
+	}
+}
+
 func TestRestoreKeepsTheAttemptsThatTheLostHistoryHadCounted(t *testing.T) {
 	withAttempts := func(spec *pb.Spec) { spec.MaxAttempts = 3 }
 	lost := newTestShard(t, len(restoredCells), 1)

@@ -107,6 +107,9 @@ func wasRetried(task *ledgerpb.Task, result *ledgerpb.ListedVersion, earlier []*
 	if result.Exit != nil && !isFailure(result.Exit) || task.FailedAttempts+1 >= task.Spec.MaxAttempts && !isUncounted {
 		return false
 	}
+	if !isUncounted && isOutsideRetryPolicy(task.Spec, result.Exit) {
+		return false
+	}
 	if hasHolderOfEarlierVersion(task, result, earlier) {
 		return true
 	}
@@ -115,6 +118,13 @@ func wasRetried(task *ledgerpb.Task, result *ledgerpb.ListedVersion, earlier []*
 	maxAttemptCount := cmp.Or(uint64(result.Exit.GetAttemptNumber()), uint64(task.FailedAttempts)+1+(stored.Content.Epoch-ledger.GetLastVersion(task).GetEpoch())/2)
 	hasCheckpoint := ledger.HasData(task.Checkpoint.GetContent()) || len(stored.Content.StateTree) > 0 || stored.OutputCount > stored.OutputsAheadCount
 	return result.Exit != nil && !hasCheckpoint && (isUncounted || maxAttemptCount < uint64(task.Spec.MaxAttempts)) && result.Exit.ExitedAt < lifecycle.ComputeRestartExpiry(task, nil)
+}
+
+// isOutsideRetryPolicy reports whether spec allows no retry after exit, which may be nil. Such a label does not show whether the job was out of memory.
+func isOutsideRetryPolicy(spec *ledgerpb.Spec, exit *ledgerpb.StoredExit) bool {
+	exitCodes := spec.Retry.GetExitCodes()
+	mayGetMoreMemory := exit.GetFailure() != "" && exit.GetExitCode() != 0 && spec.Retry.GetMaxMemoryBytes() > spec.MemoryBytes
+	return exit != nil && len(exitCodes) > 0 && !slices.Contains(exitCodes, exit.ExitCode) && !mayGetMoreMemory
 }
 
 // hasReplacedCheckpoint reports whether result has copies, and one of its holders has deleted the checkpoint that it had in the backup.
