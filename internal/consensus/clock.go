@@ -39,6 +39,7 @@ func (i Instant) getWallOrigin() int64 { return i.WallUnixNanoseconds - int64(i.
 // the last local origin that a majority agreed with, so no jump reaches it unchecked.
 type clockMonitor struct {
 	// previousOrigin is the origin before the last step. A return to it needs no delay.
+	// It is 0 if that step was a correction: a return, or a step from a time that most witnesses contradicted.
 	origin, previousOrigin int64
 	// step is the wall clock minus trusted time, if the two disagree, and has been so since steppedAt.
 	// Replicas with the same step take the earliest steppedAt, so that a fault of one does not restart the delay.
@@ -90,7 +91,7 @@ func (c *clockMonitor) recordAgreement(now Instant) {
 
 // isReturn reports whether the wall clock has undone the last step, which was therefore an error.
 func (c *clockMonitor) isReturn(now Instant) bool {
-	return time.Duration(now.getWallOrigin()-c.previousOrigin).Abs() <= maxClockOffset
+	return c.previousOrigin != 0 && time.Duration(now.getWallOrigin()-c.previousOrigin).Abs() <= maxClockOffset
 }
 
 // isStepRecent reports whether the present step may still be an error that is about to be corrected.
@@ -210,14 +211,18 @@ func (n *Node) checkClock(now Instant) {
 		// The next samples of the disagreeing peers may show the same step.
 	case agreeingCount >= majority:
 		if step != 0 {
-			clock.lastStep = nil
-			if !clock.isReturn(now) {
+			isReturn := clock.isReturn(now)
+			clock.previousOrigin, clock.lastStep = clock.origin, nil
+			if isReturn || clock.support < 0 {
+				clock.previousOrigin = 0
+			}
+			if !isReturn {
 				clock.lastStep = &ClockStep{
 					OldTime: computeTime(clock.origin, now), NewTime: computeTime(origin, now),
 					WasOldTimeWitnessed: clock.support > 0 && step.Abs() > 2*witnessTolerance,
 				}
 			}
-			clock.previousOrigin, clock.step, clock.support = clock.origin, 0, 0
+			clock.step, clock.support = 0, 0
 			n.logger.Warn("trusted time follows a step of the majority's wall clocks", "step", step)
 		}
 		clock.origin = origin

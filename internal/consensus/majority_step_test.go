@@ -65,3 +65,37 @@ func TestFollowedStepIsReportedUnlessItUndoesTheLastOne(t *testing.T) {
 		}
 	}
 }
+
+func TestClockErrorThatRecursAfterItsCorrectionIsDelayedAndReported(t *testing.T) {
+	g := newManualGroup(t, "a", "b", "c")
+	setClocks := func(offset time.Duration) {
+		g.wallOffsets["a"], g.wallOffsets["b"], g.wallOffsets["c"] = offset, offset, offset
+	}
+	for _, offset := range []time.Duration{time.Hour, 0} {
+		setClocks(offset)
+		g.runWithWitnesses(2*maxStepDelay, offset)
+		g.expectLeaderClockError(offset)
+	}
+
+	setClocks(time.Hour)
+	g.runWithWitnesses(2*maxStepDelay, 0)
+	g.expectLeaderClockError(0)
+
+	g.runWithWitnesses(2*maxStepDelay, time.Hour)
+	if step := g.nodes["a"].LastClockStep(); step == nil || !step.WasOldTimeWitnessed {
+		t.Errorf("step = %v, expected one with WasOldTimeWitnessed=true", step)
+	}
+}
+
+func TestReturnToATimeThatWitnessesContradictedIsDelayed(t *testing.T) {
+	g := newManualGroup(t, "a", "b", "c")
+	g.runWithWitnesses(10*time.Second, -time.Hour)
+	g.wallOffsets["a"], g.wallOffsets["b"], g.wallOffsets["c"] = -time.Hour, -time.Hour, -time.Hour
+	g.runWithWitnesses(2*maxStepDelay, -time.Hour)
+	g.expectLeaderClockError(-time.Hour)
+
+	clear(g.wallOffsets)
+	g.runWithWitnesses(2*maxStepDelay, -time.Hour)
+
+	g.expectLeaderClockError(-time.Hour)
+}

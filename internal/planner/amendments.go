@@ -51,10 +51,14 @@ func (p *Planner) amendSpec(now int64, task *ledgerpb.Task, command *ledgerpb.Am
 	if refusal := checkPins(now, command.SubmissionDeadline); refusal != nil {
 		return refusal
 	}
+	oldDeadline := task.Spec.Deadline
 	if !ledger.SetAmendment(task, command.Changes) && command.Size == nil {
 		return nil
 	}
 	spec := task.Spec
+	if spec.Deadline != oldDeadline {
+		task.RejectionHeldUntil = 0 // The hold protects only a deadline from before a step of the clocks.
+	}
 	if !spec.MayOverrun && (task.Lease != nil && !ledger.IsBorrowing(task) || task.EstimatedDuration != 0) {
 		task.EstimatedDuration, task.ExtraWork = 0, max(0, ledger.EstimateWorkDone(task, now)+spec.Power*(ledger.OverrunGrace-spec.Duration))
 	}

@@ -69,3 +69,56 @@ func TestIngestGetsAndKeepsHoldersOnPlatformsThatAreOutOfContact(t *testing.T) {
 	}
 	d.changeArtifact(&pb.ArtifactCommand{Kind: &pb.ArtifactCommand_Commit{Commit: commit}}, pb.Refusal_REFUSAL_NONE)
 }
+
+func (d *dataPlane) listReplicaCells(id uint64) (cells []string) {
+	for _, replica := range d.state.Object(id).Replicas {
+		cells = append(cells, replica.Cell)
+	}
+	return cells
+}
+
+func TestUploadKeepsAHolderOutOfContactUntilItsCopyFails(t *testing.T) {
+	d := newDataPlane(t, 4, 1)
+	id := d.createArtifactOn("").Id
+	cells := d.listReplicaCells(id)
+	d.replaceLinkPlan(&pb.LinkPlan{Platform: cells[2][:2], GroundLink: d.listAlternatingSteps(0, 10*minute)})
+	d.silencePlatform(cells[2][:2])
+	d.advance(4 * second)
+
+	d.report(newReplicaFailureReport(cells[0], id, ""), pb.Refusal_REFUSAL_NONE)
+	if actual := d.listReplicaCells(id); !slices.Equal(actual, cells) {
+		t.Fatalf("replicas = %v during the copy, expected %v", actual, cells)
+	}
+
+	d.report(newReplicaFailureReport(cells[0], id, cells[2]), pb.Refusal_REFUSAL_NONE)
+	if actual := d.listReplicaCells(id); len(actual) != 3 || slices.Contains(actual, cells[2]) {
+		t.Errorf("replicas = %v after the failure, expected three without %s", actual, cells[2])
+	}
+}
+
+func TestUploadKeepsItsStagingCellInACrosslinkGapUnlessAnotherIsFaster(t *testing.T) {
+	for name, test := range map[string]struct {
+		platformCount          int
+		sizeBytes, gapDuration int64
+		isKept                 bool
+	}{
+		"short gap":              {4, 5, 15 * second, true},
+		"long gap":               {4, 5, 5 * minute, false},
+		"longer upload":          {4, 10_000_000, 5 * minute, true},
+		"no other pair of links": {2, 5, 5 * minute, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDataPlane(t, test.platformCount, 2)
+			id := d.changeArtifact(&pb.ArtifactCommand{Kind: &pb.ArtifactCommand_Create{Create: &pb.CreateArtifact{SizeBytes: test.sizeBytes}}}, pb.Refusal_REFUSAL_NONE).Id
+			cells := d.listReplicaCells(id)
+			groundLink := []*pb.LinkStep{{Start: d.now, BitsPerSecond: 100_000}}
+			d.replaceLinkPlan(&pb.LinkPlan{Platform: cells[0][:2], GroundLink: groundLink, Crosslink: d.listAlternatingSteps(0, test.gapDuration)})
+
+			d.report(newReplicaFailureReport(cells[0], id, cells[2]), pb.Refusal_REFUSAL_NONE)
+
+			if actual := d.listReplicaCells(id); test.isKept && !slices.Equal(actual, cells) || !test.isKept && slices.Contains(actual, cells[0]) {
+				t.Errorf("replicas = %v, initially %v, expected isKept=%t", actual, cells, test.isKept)
+			}
+		})
+	}
+}

@@ -129,3 +129,19 @@ func TestFollowedClockStepsShortenNoRetention(t *testing.T) {
 		t.Errorf("expiry lags by %d ms one retention after the last step, expected 0", lag)
 	}
 }
+
+func TestNewDeadlineEndsTheRejectionHold(t *testing.T) {
+	f, _ := newLeader(t, 1)
+	f.submitWaitingTasks()
+	f.log.stepClock(startTime + testStep)
+	f.settle()
+	deadline := f.log.now + 200_000
+
+	update := &ledgerpb.AmendCommand{Key: &ledgerpb.TaskKey{Tenant: "a", RequestId: "paused"}, Changes: &ledgerpb.Amendment{Deadline: deadline}}
+	f.submit(&ledgerpb.Command{Kind: &ledgerpb.Command_Update{Update: update}})
+
+	f.runUntil(deadline-100_000, 10_000)
+	f.expectLive("before the latest start", []string{"paused"}, true)
+	f.runUntil(deadline, 10_000)
+	f.expectLive("at the new deadline", []string{"paused"}, false)
+}

@@ -416,6 +416,9 @@ func (m *Manager) ReplaceFailedReplica(now int64, cellName string, report *ledge
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_CONFLICT, "cells %q and %q are not both replicas of object %d",
 			cellName, report.FailedCell, report.ObjectId)
 	}
+	if m.awaitsCrosslink(now, old, cellName, report.FailedCell) {
+		return &ledgerpb.Result{}
+	}
 	// A cell on a silent platform may not know yet that it is a replica.
 	if report.FailedCell != "" && !m.FindPlatformOf(report.FailedCell).isSilent() {
 		m.PenalizeCell(now, report.FailedCell)
@@ -425,8 +428,9 @@ func (m *Manager) ReplaceFailedReplica(now int64, cellName string, report *ledge
 	}
 	var failedCells []string
 	for _, replica := range old.Replicas {
-		isFailed := replica.Cell == report.FailedCell || !lifecycle.IsConnected(m.state, replica.Cell) || m.isUnfitToReceive(now, old, task, m.state.Cell(replica.Cell)) ||
-			m.needsGroundDetour(now, task, replica) || m.isIsolatedFromUpload(now, old, replica)
+		isFailed := replica.Cell == report.FailedCell || !lifecycle.IsConnected(m.state, replica.Cell) && !m.mayReceiveOutOfContact(old, replica) ||
+			m.isUnfitToReceive(now, old, task, m.state.Cell(replica.Cell)) || m.needsGroundDetour(now, task, replica) ||
+			m.isIsolatedFromUpload(now, old, replica, cellName, report.FailedCell != "")
 		if isFailed && !isInUse(task, replica) && !m.keepsSilentReplica(now, old, task, replica.Cell, replica.Cell == report.FailedCell) && (!replica.Retiring || replica.Fetching) {
 			failedCells = append(failedCells, replica.Cell)
 		}
