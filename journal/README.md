@@ -461,6 +461,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Maintenance of most cells left one copy | [bug-maintenance-leaves-one-copy](bug-maintenance-leaves-one-copy.md) |
 | A maintenance drain revoked windows outside the maintenance | [bug-maintenance-revokes-windows](bug-maintenance-revokes-windows.md) |
 | A clock error of most servers rejected tasks for good | [bug-majority-clock-error](bug-majority-clock-error.md) |
+| A clock error that recurred was followed at once | [bug-repeated-clock-error](bug-repeated-clock-error.md) |
+| After a step of the clocks, a task stayed pending past its new deadline | [bug-hold-outlasts-new-deadline](bug-hold-outlasts-new-deadline.md) |
+| A planned gap aborted the copy of an upload, or discarded its parts | [bug-gap-restarts-upload](bug-gap-restarts-upload.md) |
 | A held clock step stalled its shard, or was followed too early | [bug-held-clock-step](bug-held-clock-step.md) |
 | Restarts in turn lost a held clock step | [bug-restarts-lose-held-clock-step](bug-restarts-lose-held-clock-step.md) |
 | Interruptions used up the restarts for a nearly full disk | [bug-restarts-share-one-count](bug-restarts-share-one-count.md) |

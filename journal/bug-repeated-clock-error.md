@@ -4,11 +4,11 @@
 
 **How it showed.** All clocks were an hour ahead, and were corrected. When the servers' clocks were an hour ahead again for 8 s, a task with 50 minutes left was rejected.
 
-**Cause.** A step back to the time before the last step counts as its correction, so it is neither delayed nor recorded. After a correction, that time was the wrong one.
+**Cause.** A return to the time before the last step counts as its correction, so it is neither delayed nor recorded. After a correction, that time was the wrong one.
 
-**Fix.** A replica forgets the time that it leaves if the step is such a return, or if most cells had contradicted that time. The next step then has the usual delay, witnesses and record.
+**Fix.** A replica forgets the time that it leaves if the step is such a return, or a step back from a time that most cells had contradicted. The next step then has the usual delay, witnesses and record.
 
-**Cost.** Where most cells' clocks are wrong, the correction of a followed error also has that delay.
+**Cost.** Where most cells' clocks are wrong, the correction of a followed step back also has that delay.
 
 **Limit.** If servers and cells all start in one wrong time, its correction looks like an error, and its first recurrence like the correction.
 

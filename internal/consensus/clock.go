@@ -39,7 +39,7 @@ func (i Instant) getWallOrigin() int64 { return i.WallUnixNanoseconds - int64(i.
 // the last local origin that a majority agreed with, so no jump reaches it unchecked.
 type clockMonitor struct {
 	// previousOrigin is the origin before the last step. A return to it needs no delay.
-	// It is 0 if that step was a correction: a return, or a step from a time that most witnesses contradicted.
+	// It is 0 if that step was a correction: a return, or a step back from a time that most witnesses contradicted.
 	origin, previousOrigin int64
 	// step is the wall clock minus trusted time, if the two disagree, and has been so since steppedAt.
 	// Replicas with the same step take the earliest steppedAt, so that a fault of one does not restart the delay.
@@ -213,7 +213,7 @@ func (n *Node) checkClock(now Instant) {
 		if step != 0 {
 			isReturn := clock.isReturn(now)
 			clock.previousOrigin, clock.lastStep = clock.origin, nil
-			if isReturn || clock.support < 0 {
+			if isReturn || step < 0 && clock.support < 0 {
 				clock.previousOrigin = 0
 			}
 			if !isReturn {

@@ -88,14 +88,15 @@ func TestClockErrorThatRecursAfterItsCorrectionIsDelayedAndReported(t *testing.T
 }
 
 func TestReturnToATimeThatWitnessesContradictedIsDelayed(t *testing.T) {
+	const correction = -10 * time.Minute
 	g := newManualGroup(t, "a", "b", "c")
-	g.runWithWitnesses(10*time.Second, -time.Hour)
-	g.wallOffsets["a"], g.wallOffsets["b"], g.wallOffsets["c"] = -time.Hour, -time.Hour, -time.Hour
-	g.runWithWitnesses(2*maxStepDelay, -time.Hour)
-	g.expectLeaderClockError(-time.Hour)
+	g.runWithWitnesses(10*time.Second, correction)
+	g.wallOffsets["a"], g.wallOffsets["b"], g.wallOffsets["c"] = correction, correction, correction
+	g.runWithWitnesses(2*maxStepDelay, correction)
+	g.expectLeaderClockError(correction)
 
 	clear(g.wallOffsets)
-	g.runWithWitnesses(2*maxStepDelay, -time.Hour)
+	g.runWithWitnesses(2*maxStepDelay, correction)
 
-	g.expectLeaderClockError(-time.Hour)
+	g.expectLeaderClockError(correction)
 }
