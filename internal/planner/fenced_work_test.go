@@ -262,3 +262,59 @@ func TestWipedCellDoesNotDiscardTheWorkOfAPartnerThatIsBeingReset(t *testing.T) 
 		})
 	}
 }
+
+func TestTaskOfAPlatformThatIsLostAfterAGapWaitsForItsPoint(t *testing.T) {
+	g := newGapTest(t, 3)
+	g.execute(&pb.Command{Kind: &pb.Command_SetPolicy{SetPolicy: &pb.Policy{PlatformTimeout: 20 * second}}}, pb.Refusal_REFUSAL_NONE)
+	g.enterGap()
+	g.endGap()
+	g.advance(40 * second)
+	if task := g.getTask(); g.state.Cell("p0-c0").Record.Liveness != pb.Liveness_LIVENESS_LOST || ledger.IsStarted(task) {
+		t.Fatalf("task = %v, expected it to wait for its lost cell", task)
+	}
+
+	g.returnCell("p0-c0", &pb.ContactReport{Points: []*pb.CheckpointReport{g.newPoint(1, 20, "p0-c0")}})
+	g.returnCell(g.getPartner(), &pb.ContactReport{})
+	g.advance(2 * second)
+
+	if task := g.getTask(); !ledger.IsStarted(task) || ledger.GetResumePoint(task).GetContent().GetSequence() != 20 {
+		t.Errorf("task = %v, expected an instance that resumes from the point of sequence=20", task)
+	}
+}
+
+func TestRejectionAwaitsAnExitThatASlowLinkMayBeCarrying(t *testing.T) {
+	for name, test := range map[string]struct {
+		link               liveness.LinkStatus
+		isAwaited, hasExit bool
+	}{
+		"exit in transit":        {link: liveness.LinkStatus{Allowance: 2 * second, Lag: 20 * second}, isAwaited: true, hasExit: true},
+		"no exit in transit":     {link: liveness.LinkStatus{Allowance: 2 * second, Lag: 20 * second}, isAwaited: true},
+		"acknowledged the pause": {link: liveness.LinkStatus{Allowance: 2 * second, Lag: second}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDataPlane(t, 2, 2)
+			id := d.submit("p0-c0", func(spec *pb.Spec) {
+				spec.Duration, spec.MaxDuration, spec.Deadline = 50*second, 50*second, d.now+60*second
+			})
+			d.advance(40 * second)
+			d.hasManualStops = true
+			d.planner.RecordLinkStatus(d.now, "p0-c0", test.link)
+			d.publishSafetyShare("p0-c0")
+
+			d.advance(18 * second)
+
+			expectedStatus := pb.Status_STATUS_REJECTED
+			if test.isAwaited {
+				d.expectCollecting(id)
+				report := &pb.Report{Cell: "p0-c0", Kind: &pb.Report_MissingResult{MissingResult: &pb.MissingResultReport{TaskId: id, Epoch: d.state.Task(id).Epoch}}}
+				if test.hasExit {
+					report, expectedStatus = d.newSuccessReport(id, d.state.Task(id).Epoch), pb.Status_STATUS_SUCCEEDED
+				}
+				d.report(report, pb.Refusal_REFUSAL_NONE)
+			}
+			if task := d.takeLastRecord(id); task.Status != expectedStatus {
+				t.Errorf("task = %v, expected status=%v", task, expectedStatus)
+			}
+		})
+	}
+}

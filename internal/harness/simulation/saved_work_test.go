@@ -88,9 +88,7 @@ func TestCellThatReportsLateKeepsItsSavedWork(t *testing.T) {
 		seed            uint64
 		expectedMessage string
 	}{
-		"evicted job whose end is not delivered": {WorkloadPipelines, 44, "p1-c0 has returned with the result that it saved under epoch 2"},
-		"cell that is lost around a gap":         {WorkloadFleet, 895, "p0-c1 has returned with the point that it saved under epoch 1"},
-		"reset cell that is lost around a gap":   {WorkloadEviction, 467, "p21-c0 has returned with the point that it saved under epoch 1"},
+		"drain at the start of an unplanned gap": {WorkloadFleet, 895, "p1-c0 has returned with the result that it saved under epoch 1"},
 		"rolled-back source and reset partner":   {WorkloadPipelines, 27, "p1-c0 has returned with the result that it saved under epoch 2"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -101,6 +99,20 @@ func TestCellThatReportsLateKeepsItsSavedWork(t *testing.T) {
 			}
 			require.ExpectedFailure(t, "late-report-loses-work", violation)
 		})
+	}
+}
+
+func TestEvictedJobKeepsTheResultThatASlowLinkReportsLate(t *testing.T) {
+	t.Parallel()
+	if violation := Run(WorkloadPipelines, 44, nil).Err; violation != nil {
+		t.Fatal(violation)
+	}
+}
+
+func TestPlatformThatIsLostAfterAGapKeepsItsPoints(t *testing.T) {
+	t.Parallel()
+	if violation := Run(WorkloadEviction, 467, nil).Err; violation != nil {
+		t.Fatal(violation)
 	}
 }
 

@@ -96,7 +96,7 @@ func (m *Monitor) awaitResult(now int64, old, task *ledgerpb.Task) {
 	}
 	for _, name := range ledger.ListFencedCells(last) {
 		fenced := ledger.ViewFenceFrom(last, name)
-		if !m.canCollect(task, fenced) || !m.mayReturnResult(now, task, fenced) {
+		if !m.canCollect(task, fenced) || !m.mayReturnResult(now, task, fenced) && !m.mayHaveExitInTransit(now, old, fenced) {
 			continue
 		}
 		cause := getRejectionCause(fenced).OrElse(lifecycle.GetCause(task))
@@ -111,6 +111,13 @@ func (m *Monitor) awaitResult(now int64, old, task *ledgerpb.Task) {
 		}
 		return
 	}
+}
+
+// mayHaveExitInTransit reports whether old runs on the cell of fenced, whose slow link may still be carrying the report of the job's end.
+// Heartbeats then keep the cell connected, although they are as late as that report. A rejection before RejectionMargin follows the cell's report of a stop.
+func (m *Monitor) mayHaveExitInTransit(now int64, old *ledgerpb.Task, fenced *ledgerpb.FencedInstance) bool {
+	return ledger.IsStarted(old) && old.Cell == fenced.Cell && !ledger.HasJobExited(old) && now >= old.Spec.Deadline-lifecycle.RejectionMargin &&
+		m.HasSlowLink(old.Cell) && m.HasReported(now, old.Cell) && !m.HasAcknowledged(now, old.Cell, fenced.StoppedAt)
 }
 
 // getRejectionCause returns the cause with which the task of fenced is rejected if no result arrives. It may be zero.

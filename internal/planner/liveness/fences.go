@@ -98,7 +98,7 @@ func (m *Monitor) describeFence(now int64, task *ledgerpb.Task) *ledgerpb.Fenced
 		fenced.Partner, fenced.PartnerEpoch = "", 0
 	}
 	for _, name := range ledger.ListFencedCells(fenced) {
-		if cell := m.state.Cell(name); cell.Record.IsSilentSinceGap && m.isOverdue(now, cell) {
+		if cell := m.state.Cell(name); cell.Record.IsSilentSinceGap && (m.isOverdue(now, cell) || !m.links[cell.Record.Platform].isReachable) {
 			// Backfill may have run the job for as long as the task has existed.
 			resumePoint := ledger.GetResumePoint(task)
 			runTime := min((ledger.ComputeTotalWork(task)-resumePoint.GetWorkDone())/task.Spec.Power, now-task.SubmittedAt)
