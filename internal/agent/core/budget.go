@@ -221,11 +221,20 @@ func (c *Cell) grantPower(j *job, granted load) {
 	if granted != j.demand {
 		j.progressAt = max(j.progressAt, c.now+firstProgressDelay)
 	}
+	if !isSuspension && c.checkInterruption(j) {
+		j.wakeBy(c.now + 1) // enforceContinuity then ends the instance, whose driver gets no power.
+		return
+	}
 	if ledger.NeedsObject(j.origin.Spec) {
 		c.setDriverPower(j)
 	}
 	if isSuspension && j.isLive() && !j.isPausedForMove() {
-		j.isSuspended = true
+		if !j.isSuspended {
+			j.isSuspended, j.suspendedAt = true, c.now
+		}
+		if c.checkInterruption(j) {
+			j.wakeBy(c.now + 1)
+		}
 		j.grace.stopCounting(c.now)
 		c.recordEvent(j, &umbrav1.JobEvent{Kind: umbrav1.JobEventKind_JOB_EVENT_KIND_PAUSED})
 	} else if isResumption && j.isSuspended {

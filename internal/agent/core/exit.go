@@ -35,6 +35,9 @@ func (c *Cell) NotifyEnd(now int64, taskID, epoch uint64) {
 		return
 	}
 	c.visitJob(j)
+	if c.checkInterruption(j) {
+		c.abandonInterruptedInstance(j)
+	}
 	j.hasEnded = true
 	// The job has ended before its timeout could stop it.
 	if j.phase == phaseExited && !j.commit.isCaptured {

@@ -68,6 +68,9 @@ type instance struct {
 	// demand is what the profile grants now, and granted is what the sensed limits leave of it.
 	demand, granted load
 	isSuspended     bool
+	// suspendedAt is when isSuspended was set, and isHalted is set once enforceContinuity has halted the job.
+	suspendedAt int64
+	isHalted    bool
 	// isGrantDelayed is set while the limits have power for the job, which gets none until earlier heat or draw has decayed.
 	isGrantDelayed bool
 	// hasBackfill is set while demand includes a lease of spare power, and hasUnreportedWork until the planner is told of such work.
@@ -220,6 +223,7 @@ func (c *Cell) advanceJob(j *job) {
 	if j.phase == phaseExited && j.exit.IsTimedOut {
 		c.reviewTimeout(j)
 	}
+	c.enforceContinuity(j)
 	if j.phase == phaseRunning && !j.hasEnded && j.workDone >= min(getRequestedWork(j.task)+min(0, j.task.ExtraWork), getExitWork(j.task.Spec)) {
 		c.endCompletedWork(j)
 	}
