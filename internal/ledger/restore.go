@@ -37,6 +37,13 @@ func (s *State) MayAdoptData(task *ledgerpb.Task) bool {
 	return task != nil && s.PredatesRestore(task.Id) && NeedsObject(task.Spec)
 }
 
+// HasInventoriesOfEpoch reports whether epoch precedes a finished restore that had the inventory of every cell. A restore raises each epoch to at least its time.
+func (s *State) HasInventoriesOfEpoch(epoch uint64) bool {
+	report := &umbrav1.RestoreReport{}
+	_ = proto.Unmarshal(s.Setting(RestoreReportKey).GetValue(), report) // Only the planner writes it.
+	return report.FinishTime != nil && report.CellsWithoutInventory == 0 && epoch < uint64(report.RestoreTime.AsTime().UnixMilli())
+}
+
 // GetPendingRestoreTime returns the time of a restore that still waits for an inventory, or 0.
 func (s *State) GetPendingRestoreTime() int64 {
 	if !s.IsReconciling() {

@@ -112,5 +112,6 @@ func (p *Planner) planWaiter(now, earliestStart int64, old *ledgerpb.Task, cell 
 // commitWaiterPlan commits plan, a result of planWaiter for old, and reports whether the ledger has accepted it.
 func (p *Planner) commitWaiterPlan(now int64, old *ledgerpb.Task, plan *preemption.Plan) bool {
 	nominee, task := p.nominateIncoming(now, plan, old), lifecycle.CopyTask(old)
-	return p.committer.CommitTasks(now, append(p.applyNomination(now, task, &nominee), task)...) == nil
+	displaced := p.applyNomination(now, task, &nominee)
+	return !p.delaysDependency(now, old, displaced) && p.committer.CommitTasks(now, append(displaced, task)...) == nil
 }

@@ -80,6 +80,33 @@ func (p *Planner) findReadyTimeOnCell(stage *ledgerpb.Task, cell *cellEntry) (re
 	return readyTime
 }
 
+// delaysDependency reports whether displaced, the next revisions of other tasks, delays a direct or indirect dependency of stage.
+// followProducers would then undo the dispatch of stage, but not the preemptions for it.
+func (p *Planner) delaysDependency(now int64, stage *ledgerpb.Task, displaced []*ledgerpb.Task) bool {
+	if len(displaced) == 0 {
+		return false
+	}
+	isVisited := map[uint64]bool{}
+	for pending := slices.Clone(stage.Spec.Pipeline.GetBlockerIds()); len(pending) > 0; pending = pending[1:] {
+		old := p.state.Task(pending[0])
+		if old == nil || isVisited[old.Id] {
+			continue
+		}
+		end := lifecycle.GetReservationEnd(old)
+		if slices.ContainsFunc(displaced, func(task *ledgerpb.Task) bool {
+			if task.Id == old.Id {
+				return lifecycle.ComputeUncoveredWork(task) > 0 || lifecycle.GetReservationEnd(task) > end
+			}
+			// A lease yields to a reservation that moves into it.
+			return old.Lease != nil && ledger.SumWork(task.Reservation, now, end) > ledger.SumWork(p.state.Task(task.Id).GetReservation(), now, end)
+		}) {
+			return true
+		}
+		isVisited[old.Id], pending = true, append(pending, old.Spec.Pipeline.GetBlockerIds()...)
+	}
+	return false
+}
+
 // listProducers returns the present instances of the unfinished dependencies of task.
 func (p *Planner) listProducers(task *ledgerpb.Task) (producers []*ledgerpb.Producer) {
 	for _, id := range task.Spec.Pipeline.GetBlockerIds() {
@@ -127,7 +154,9 @@ func (p *Planner) followProducers(transaction *ledgerpb.Transaction) {
 			isListed := slices.ContainsFunc(ledger.GetProducers(oldStage), func(producer *ledgerpb.Producer) bool {
 				return producer.TaskId == task.Id && producer.Epoch == task.Epoch
 			})
-			isOvertaken := !ledger.HasJobExited(task) && (isLate || lifecycle.GetReservationEnd(task) > oldStage.Dispatch.Start) && p.HasNotBegun(now, oldStage)
+			// A stage has not begun while its producer runs, even if its own start has passed. One that forbids suspension cannot be continued later.
+			needsRecall := oldStage.Spec.ForbidSuspension && !ledger.HasJobExited(oldStage) && p.hasReported(now, oldStage.Cell)
+			isOvertaken := !ledger.HasJobExited(task) && (isLate || lifecycle.GetReservationEnd(task) > oldStage.Dispatch.Start) && (needsRecall || p.HasNotBegun(now, oldStage))
 			if ledger.IsStarted(task) && isListed && !isOvertaken {
 				continue
 			}

@@ -48,6 +48,23 @@ func TestStagesAreRecalledIfTheirProducerRunsAgain(t *testing.T) {
 	}
 }
 
+func TestStageThatForbidsSuspensionIsRecalledBehindALateProducer(t *testing.T) {
+	s := newShardBeforeGap(t)
+	s.hasManualExits = true
+	s.submitChain("stage", 2, 100, 30*second, hour, withoutSuspension)
+	s.advance(19 * second)
+	s.advance(s.tasks["stage1"].Dispatch.Start + second - s.now)
+	producer := lifecycle.CopyTask(s.tasks["stage0"])
+	lifecycle.ReplaceProfile(s.now, producer, nil)
+	producer.WorkDone = 0
+
+	require.NoError(t, s.planner.committer.CommitTasks(s.now, producer))
+	s.collectChanges()
+
+	s.expectStatus("stage1", pb.Status_STATUS_PENDING)
+	expectEqual(t, "work of the stage", s.tasks["stage1"].WorkDone, 0)
+}
+
 func TestProducerCommitsAlthoughItsStageNamesAnotherEpoch(t *testing.T) {
 	s := newShardWithDispatchedStages(t)
 	stage := lifecycle.CopyTask(s.tasks["stage1"])

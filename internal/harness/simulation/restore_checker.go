@@ -22,11 +22,15 @@ func (l *ledgerChecker) checkAdoption(old, task *ledgerpb.Task) {
 	}
 }
 
-// isReleasedByLostHistory reports whether the shard is reconciling, and the cell deletes its copy of content on the word of the
-// lost history: an acknowledgement there has replaced it, or the cell is no replica there and has yet to learn of the restore.
+// isReleasedByLostHistory reports whether the shard is reconciling, and the cell deletes its copy of content on the word of the lost history:
+// an acknowledgement there has replaced it, or the cell has yet to learn of the restore, and there it is no replica or the task has ended without that version.
 func (l *ledgerChecker) isReleasedByLostHistory(id uint64, content *ledgerpb.Content, cell string) bool {
-	isUnaware := l.isReconciling() && l.cells[cell].GetLiveness() != ledgerpb.Liveness_LIVENESS_CONNECTED
-	return ledger.CompareVersions(content, l.lostRecords[id].GetCheckpoint().GetContent()) < 0 || isUnaware && ledger.FindReplica(l.lostObjects[id], cell) == nil
+	record := l.cells[cell]
+	isUnaware := l.isReconciling() && record.GetLiveness() != ledgerpb.Liveness_LIVENESS_CONNECTED && record.GetReconciliation() != ledgerpb.Reconciliation_RECONCILIATION_INVENTORY_RECEIVED
+	lost := l.lostRecords[id]
+	order := ledger.CompareVersions(content, lost.GetCheckpoint().GetContent())
+	isAbandoned := lost != nil && !isLive(lost) && order > 0
+	return order < 0 || isUnaware && (ledger.FindReplica(l.lostObjects[id], cell) == nil || isAbandoned)
 }
 
 // recordInventory notes the changes of the lost history that report, which may be nil, returns.
