@@ -29,3 +29,5 @@ Agents that return only after `finish` do not move it either; both shards would 
 **Third fix.** An agent now saves [its ledger's identity](bug-recreated-cluster-deletes-data.md) before it stores anything, so a cell with data always names its shard. Where the platform can no longer return, as after `finish`, the other shard refuses
 the cell instead of deleting its data. With an archive, [the move itself is never lost](archived-calls.md). The expected failure asked for the right shard of an agent that names none, which now has no data of any.
 `TestLedgerIdentityNamesTheShardWithoutAHistory` and `TestShardThatHasKeptAMovedPlatformRefusesTheCellsWithDataOfTheOther` replace it. The cost is a cell that stays refused until the operator moves its platform or empties its disk.
+
+**Still open after it.** A review found that a cell with data names no shard if its agent has not registered since an upgrade from a release without these files, or has lost them. So the known issue and its expected failure are back.

@@ -114,3 +114,34 @@ A reviewer who wrote none of them read the changes of eight later commits to exi
 | b5ebbc7, 4a181db | As strict. They add cases to a table. |
 | a5e3a2b | As strict. The fake server gains an optional service. |
 | 6ae7ab1, 6cab596, a15023c, 795ad38 | As strict. They only add tests. |
+
+## A review of the checkers after 70a070e9
+
+The reviewer read the changes to the simulation, `internal/history` and `audit`, and wrote none of them except where this says so.
+
+### New exemptions and allowances
+
+| Check | What it now allows | Verdict |
+| --- | --- | --- |
+| `checkPoints` (simulation, history) and `check_recovery_points` | A point of the last instance or of its grants, with or after its fence. | Looser, for an intended change. No later instance has run the job, and descent and holders are still checked. P3 allows it, since a point commits nothing. |
+| `listEpochsOfLastInstance` | After a restore, a point of the lost history's last instance. | Wider than needed: 800 seeds have no violation of this rule without it. Removed. |
+| `isReleasedByLostHistory` | During a restore, the deletion of a version before the lost acknowledgement. | Looser. `checkRestoreEnd` still requires that acknowledgement. |
+| The same | A deletion by a disconnected cell that the lost history had released. | Too wide: it included a cell that had sent its inventory, and so knew of the restore. Narrowed. |
+| The same | Such a cell's deletion of an unacknowledged version, if the task had ended in the lost history. | The reviewer added this for restore seed 14003110, so it needs another review. The cell obeyed a committed cancellation, and could not know of the restore. An acknowledged version is not exempt. |
+| `checkCollection` (simulation, history), `checkCheckpoint`, `isTransfer` | A collection on the dispatch's partner, or of a granted epoch, which is no move. | Looser, for an intended change. The simulation requires the exact cell and epoch. The history checker accepts a success under either grant, on either cell. |
+| `checkCollection` (simulation) | A fence that names other cells, or collects a later claim, gives up no reported result. | Looser. The second is checked against the disk, and `checkSavedWork` covers both. |
+| `hasSavedSuccess` | A restart after the corruption of the result. | Looser, and right: the result is gone. |
+| `checkReadResults` | It compares the producer's result instead of its epoch, and during a restore accepts the lost history's. | As strict for data. A producer without outputs may be another instance, which a stage cannot observe. |
+| `checkPipeline` | A stage with a resume point starts while a restore runs its dependency again. | Looser. It is the known issue `restore-forgets-later-work`. |
+| `submit` | After a restore, it repeats a stage that was refused as invalid. | As strict: a lasting refusal fails the run at its timeout. |
+| `ListAncestry` | Descent through a grant that was not adopted. | As strict, because `checkUnadoptedStart` now checks that start, which used to be exempt. |
+| `checkSavedWork` | Recomputed work in the cases of `mayRecompute`, and any loss of a version across a restore. | A new check, so nothing is looser. The last exemption is as wide as its known issue, `restore-discards-unreplicated-work`, and would hide a new loss of that kind. |
+
+`checkSpec`, `checkProducers`, `checkAdoption` and the checks of restored outcomes only add rules. The simulated `ForgetExit` is no longer durable, which is stricter. The rewritten mutations were read, not run.
+
+### Two former expected failures
+
+| Known issue | Verdict |
+| --- | --- |
+| `restore-delays-pins` | Looser by itself: the test waits for a pin that it used to require at once. It still requires it before `finish`, and `TestNoShardReleasesAPinDuringARestore` requires that no deletion succeeds from the first call on. An input that goes before its pin on a shard that was not recovered is part of `restore-forgets-later-work`. |
+| `restore-reverts-platform-move` | Looser: the replacements give the agent a saved identity. The original test still fails, and is back with its known issue. |

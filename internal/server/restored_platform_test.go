@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -236,6 +237,20 @@ func TestPlatformWithOnlyTelemetryReturnsToItsShardAfterTheRestore(t *testing.T)
 	if shard := c.locateRegisteredPlatform("p4", 1, backupTime+1); shard != 1 {
 		t.Errorf("platform p4 is on shard %d, expected 1", shard)
 	}
+}
+
+// An agent that lacks its saved history and its ledger's identity sends this request, even if its cells have data.
+func TestMovedPlatformReturnsToItsShardIfItsAgentNamesNone(t *testing.T) {
+	t.Parallel()
+	c := restoreWithoutPlatform(t)
+
+	response := require.Value(agentpb.NewAgentServiceClient(c.newCaller("agent").connection).LocatePlatforms(t.Context(), &agentpb.LocatePlatformsRequest{Platforms: []string{"p2"}}))
+
+	var violation error
+	if shard := response.Shards[0]; shard != 1 {
+		violation = fmt.Errorf("platform p2 is on shard %d, expected 1", shard)
+	}
+	require.ExpectedFailure(t, "restore-reverts-platform-move", violation)
 }
 
 // registerWithLedger returns the refusal of p0-c0, whose data belongs to joined, by shardID, or nil once it has its schedule.

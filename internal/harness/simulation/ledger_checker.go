@@ -63,9 +63,8 @@ type ledgerChecker struct {
 	returnedHistory *ledgerpb.InventoryReport
 	// lostEnds has the request IDs that had finished before a restore.
 	lostEnds map[string]bool
-	// lostObjects is objects before that restore, and lostEpochs has the result of listEpochsOfLastInstance then, by task id.
+	// lostObjects is objects before that restore.
 	lostObjects map[uint64]*ledgerpb.Object
-	lostEpochs  map[uint64][]uint64
 	// contention is nil except in the contention workload.
 	contention *contentionChecker
 	// evictedForWindow holds the previous records of the instances that the last transaction evicted for an earlier reservation.

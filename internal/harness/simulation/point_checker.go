@@ -43,16 +43,12 @@ func (l *ledgerChecker) checkPoints(old, task *ledgerpb.Task) {
 }
 
 // listEpochsOfLastInstance returns the epoch of the task's last instance that has run its job, and those that were granted to it.
-// Until the first instance after a restore, that may also be the last one of the lost history.
 func (l *ledgerChecker) listEpochsOfLastInstance(id uint64) (epochs []uint64) {
 	if revisions := l.listLastInstance(id); len(revisions) > 0 {
 		epochs = []uint64{revisions[0].Epoch}
 		if resetEpoch := revisions[0].Dispatch.GetResetEpoch(); resetEpoch != 0 {
 			epochs = append(epochs, resetEpoch, resetEpoch+1)
 		}
-	}
-	if lost := l.lostEpochs[id]; len(lost) > 0 && (len(epochs) == 0 || epochs[0] <= lost[0]) {
-		epochs = append(epochs, lost...)
 	}
 	return epochs
 }

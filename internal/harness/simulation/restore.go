@@ -79,16 +79,14 @@ func (l *ledgerChecker) isReconciling() bool { return l.lostRecords != nil }
 func (l *ledgerChecker) beginRestore(keptCount int, transactions []*ledgerpb.Transaction) {
 	l.restoreCount++
 	l.lostRecords, l.lostRevisions, l.returnedHistory = map[uint64]*ledgerpb.Task{}, maps.Clone(l.revisions), &ledgerpb.InventoryReport{}
-	lostEpochs := map[uint64][]uint64{}
 	for requestID, id := range l.taskIDs {
-		lostEpochs[id] = l.listEpochsOfLastInstance(id)
 		l.lostRecords[id] = l.findTask(requestID)
 		l.lostEnds[requestID] = !isLive(l.lostRecords[id])
 		// The restored ledger does not know that these calls have taken effect, so their delayed attempts may do so again.
 		l.openCancellations[requestID]++
 		l.allowedRequeues[requestID] += int(l.lostRecords[id].RequeueCount)
 	}
-	l.lostEpochs, l.lostObjects = lostEpochs, maps.Clone(l.objects)
+	l.lostObjects = maps.Clone(l.objects)
 	history := slices.Concat(l.transactions[:keptCount], transactions)
 	l.transactions, l.callIDs, l.policy = nil, nil, nil
 	clear(l.revisions)
