@@ -149,6 +149,9 @@ func (p *Planner) classifyAmendedTask(old, task *ledgerpb.Task) ledgerpb.Rank {
 // reviewWindow decides task, the updated record of old, which has an advance reservation. It returns
 // the next revisions of the preempted tasks, and false if no window meets the new deadline.
 func (p *Planner) reviewWindow(now int64, old, task *ledgerpb.Task) ([]*ledgerpb.Task, bool) {
+	if now >= lifecycle.ComputeExpiry(task) {
+		return nil, false // After an outage, an update can precede the Tick that rejects the task.
+	}
 	if task.Spec.Deadline < old.Spec.Deadline && !isWindowInTime(task) {
 		return p.exchangeWindow(now, task, Never)
 	}

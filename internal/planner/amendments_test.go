@@ -173,3 +173,13 @@ func TestRequeueVoidsTheReceiptsOfCellsThatDoNotKnowOfIt(t *testing.T) {
 	s.execute(newResultCommand(s.tasks["task"], 0, s.state.Object(first.Id).Replicas))
 	s.expectStatus("task", pb.Status_STATUS_SUCCEEDED)
 }
+
+func TestUpdateThatPrecedesTheRejectionOfAnOverdueWindowIsRefused(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	task := s.submit("task", 100, 10*second, 2*minute, func(spec *pb.Spec) { spec.EarliestStart = s.now + 30*second })
+	expectEqual(t, "has an advance reservation", ledger.HasAdvanceReservation(task), true)
+	s.now += 10 * minute
+	s.restartPlanner()
+
+	s.expectRefusal(newUpdateCommand("task", &pb.Amendment{Deadline: task.Spec.Deadline + minute}), pb.Refusal_REFUSAL_WRONG_STATE, "could not finish")
+}

@@ -55,8 +55,20 @@ func (m *Manager) isSuperseded(task *ledgerpb.Task, result *ledgerpb.ListedVersi
 		return wasRetried(task, result, earlier)
 	}
 	// The cell of a result has the version whose work that repeats, until it learns of the result's acknowledgement.
-	isAcknowledged := result.Checkpoint.WorkDone > 0 && len(result.Holders) >= ledger.RequiredCopies && !hasHolderOfEarlierVersion(task, result, earlier)
+	hasCopies := len(result.Holders) >= ledger.RequiredCopies || len(result.Holders) > 1 && m.isHeldByItsOwnCell(task, result)
+	isAcknowledged := result.Checkpoint.WorkDone > 0 && hasCopies && !hasHolderOfEarlierVersion(task, result, earlier)
 	return !isAcknowledged && !m.classifyResult(task, result).IsFinal()
+}
+
+// isHeldByItsOwnCell reports whether the backup's record of the instance, or the boot ID of its execution, shows that a holder of result has run it.
+func (m *Manager) isHeldByItsOwnCell(task *ledgerpb.Task, result *ledgerpb.ListedVersion) bool {
+	execution := ledger.GetExecution(result.Checkpoint)
+	return slices.ContainsFunc(result.Holders, func(holder *ledgerpb.Replica) bool {
+		isRecorded := slices.ContainsFunc(m.state.Object(task.Id).GetUnsavedLogs(), func(logs *ledgerpb.UnsavedLogs) bool {
+			return logs.Epoch == execution.Epoch && logs.Cell == holder.Cell && logs.Incarnation == holder.Incarnation
+		})
+		return isRecorded || execution.BootId != 0 && execution.BootId == m.state.Cell(holder.Cell).Record.Agent.GetBootId()
+	})
 }
 
 // hasHolderOfEarlierVersion reports whether a holder of result still has one of earlier from which the task could resume.
