@@ -13,7 +13,7 @@ import (
 
 // dialStream opens a stream that lives until ctx ends, and sends hello. Its dial waits in the cell's queue.
 func (t *Transport) dialStream(ctx context.Context, peer Peer, hello *pb.Hello) (*stream, error) {
-	acquired, err := t.queue.acquireSlot(ctx, slotDial, rank{Priority(hello.Priority), t.lastTransferSequence.Add(1)}, peer, func() {})
+	acquired, err := t.queue.acquireSlot(ctx, slotDial, rank{Priority(hello.Priority), t.lastTransferSequence.Add(1)}, []Peer{peer}, func() {})
 	if err != nil {
 		return nil, err
 	}
@@ -58,7 +58,7 @@ func (t *Transport) dialPeer(ctx context.Context, peer Peer, onProgress func()) 
 	defer cancel()
 	progressAt := time.Now()
 	conn, err := t.config.Dial(progress.WithObserver(dialCtx, func() {
-		t.link.recordDelay(time.Since(progressAt))
+		t.link.recordDelay(peer.Name, time.Since(progressAt))
 		progressAt = time.Now()
 		watchdog.SetTimeout(t.link.getTimeout())
 		onProgress()
@@ -66,6 +66,7 @@ func (t *Transport) dialPeer(ctx context.Context, peer Peer, onProgress func()) 
 	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), fmt.Errorf("dial %s: %w: %w", peer.Name, ErrUnreachable, cmp.Or(context.Cause(dialCtx), err)))
 	}
+	t.link.recordAnswer(peer.Name)
 	return conn, nil
 }
 

@@ -116,6 +116,16 @@ func (l *Limiter) refundBytes(byteCount int) {
 	l.admitWaiters()
 }
 
+// hasWaiters reports whether the rate delays any waiter.
+func (l *Limiter) hasWaiters() bool {
+	if l == nil {
+		return false
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.ContainsFunc(l.waiters, func(w *waiter) bool { return w.rank.priority <= l.maxPriority })
+}
+
 func (l *Limiter) removeWaiter(w *waiter) {
 	l.waiters = slices.DeleteFunc(l.waiters, func(other *waiter) bool { return other == w })
 }

@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"maps"
 	"sync"
 	"time"
 )
@@ -22,6 +23,20 @@ const (
 	maxWindow = 16
 )
 
+// peerStatus is what the last two periods have shown of the path to a peer.
+type peerStatus int
+
+const (
+	// peerResponsive has completed a dial or a push, and has sent no late bytes. While no link is congested, every peer has this status.
+	peerResponsive peerStatus = iota
+	// peerUnmeasured may be behind a congested link, which may be the cell's own.
+	peerUnmeasured
+	// peerCongested has sent bytes whose delay showed congestion.
+	peerCongested
+)
+
+type peerSamples struct{ answeredAt, congestedAt time.Time }
+
 // linkMonitor measures the congestion of a cell's links, which no cell sees directly. Its samples
 // are the bytes that arrive late, so a dead peer or link, which sends none, never looks congested.
 type linkMonitor struct {
@@ -33,17 +48,19 @@ type linkMonitor struct {
 	periodEnd time.Time
 	// congestedAt is the time of the last delay that showed congestion.
 	congestedAt time.Time
-	// window applies while the link is congested. It was last halved at halvedAt.
+	// window applies to the peers that are not peerResponsive. It was last halved at halvedAt.
 	window   float64
 	halvedAt time.Time
+	// peers is by name.
+	peers map[string]peerSamples
 }
 
 func (m *linkMonitor) getHeartbeatInterval() time.Duration {
 	return m.stallTimeout / heartbeatsPerTimeout
 }
 
-// recordDelay records that bytes have arrived that much later than they would have on an ideal link.
-func (m *linkMonitor) recordDelay(delay time.Duration) {
+// recordDelay records that bytes of the named peer have arrived that much later than they would have on an ideal link.
+func (m *linkMonitor) recordDelay(peerName string, delay time.Duration) {
 	if delay <= 0 {
 		return
 	}
@@ -55,17 +72,50 @@ func (m *linkMonitor) recordDelay(delay time.Duration) {
 	if !m.isCongestedBy(delay) {
 		return
 	}
-	m.congestedAt = now
+	m.congestedAt, m.peers[peerName] = now, peerSamples{congestedAt: now}
 	if now.Add(-delay).After(m.halvedAt) { // A wait that began before the last halving does not show its effect.
 		m.window, m.halvedAt = max(window/2, minWindow), now
 	}
 }
 
-// recordSuccess grows the window by one for each window of successful transfers.
-func (m *linkMonitor) recordSuccess() {
+// recordAnswer records that a dial or a push to the named peer has succeeded.
+func (m *linkMonitor) recordAnswer(peerName string) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.window = min(m.window+1/max(m.window, minWindow), maxWindow)
+	m.peers[peerName] = peerSamples{answeredAt: time.Now(), congestedAt: m.peers[peerName].congestedAt}
+}
+
+// recordSuccess grows the window by one for each window of successful transfers to congested peers.
+func (m *linkMonitor) recordSuccess(peerName string) {
+	m.recordAnswer(peerName)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.isRecent(m.peers[peerName].congestedAt, time.Now()) {
+		m.window = min(m.window+1/max(m.window, minWindow), maxWindow)
+	}
+}
+
+func (m *linkMonitor) isRecent(sampledAt, now time.Time) bool {
+	return now.Sub(sampledAt) < 2*delayPeriodIntervals*m.getHeartbeatInterval()
+}
+
+// getPeerStatuses returns the status of each peer by name, or nil if no link is congested. A peer without an entry is peerUnmeasured.
+func (m *linkMonitor) getPeerStatuses(now time.Time) map[string]peerStatus {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if !m.isCongestedBy(m.getDelayLocked(now)) {
+		return nil
+	}
+	maps.DeleteFunc(m.peers, func(_ string, samples peerSamples) bool {
+		return !m.isRecent(samples.answeredAt, now) && !m.isRecent(samples.congestedAt, now)
+	})
+	statuses := make(map[string]peerStatus, len(m.peers))
+	for name, samples := range m.peers {
+		if statuses[name] = peerResponsive; m.isRecent(samples.congestedAt, now) {
+			statuses[name] = peerCongested
+		}
+	}
+	return statuses
 }
 
 func (m *linkMonitor) getDelayLocked(now time.Time) time.Duration {
@@ -92,7 +142,7 @@ func (m *linkMonitor) isCongestedBy(delay time.Duration) bool {
 func (m *linkMonitor) wasCongestedSince(start time.Time) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return start.Sub(m.congestedAt) < 2*delayPeriodIntervals*m.getHeartbeatInterval()
+	return m.isRecent(m.congestedAt, start)
 }
 
 func (m *linkMonitor) getWindowLocked(now time.Time) float64 {

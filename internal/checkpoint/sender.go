@@ -105,7 +105,7 @@ func (s *sender) push(ctx context.Context, chain []Peer) ([]Receipt, error) {
 		kind, onWait = slotForward, func() {}
 	}
 	for {
-		acquired, err := s.queue.acquireSlot(ctx, kind, s.rank, chain[0], onWait)
+		acquired, err := s.queue.acquireSlot(ctx, kind, s.rank, chain, onWait)
 		if err != nil {
 			return nil, err
 		}
@@ -170,7 +170,7 @@ func (s *sender) pushInSlot(ctx context.Context, chain []Peer, acquired *slot) (
 	}
 	receipts, err := main.decodeReceipts(chain, encoded)
 	if err == nil && main.detach() {
-		s.link.recordSuccess()
+		s.link.recordSuccess(peer.Name)
 		s.config.Pool.addConnection(conn, route{s.Transport, peer}, expiresAt)
 	}
 	return receipts, false, err

@@ -155,7 +155,7 @@ func (s *stream) Read(data []byte) (int, error) {
 	}
 	byteCount, err := s.conn.Read(data)
 	if byteCount > 0 {
-		s.link.recordDelay(time.Since(startedAt) - interval)
+		s.link.recordDelay(s.peerName, time.Since(startedAt)-interval)
 		if s.onProgress != nil {
 			s.onProgress()
 		}

@@ -35,8 +35,10 @@ const (
 
 // slot is one transfer's entry in a transferQueue.
 type slot struct {
-	kind     slotKind
-	rank     rank
+	kind slotKind
+	rank rank
+	// chain has every hop of the transfer, and peer is its first.
+	chain    []Peer
 	peer     Peer
 	queuedAt time.Time
 	// ready is closed once the slot is active, or has err. An active slot without a pooled connection dials.
@@ -47,6 +49,10 @@ type slot struct {
 	// progressTime is the time.Duration from activeAt to the peer's last byte.
 	progressTime atomic.Int64
 	isConnected  bool
+	connectedAt  time.Time
+	// activateSlots sets status and isLongRunning for its own use.
+	status        peerStatus
+	isLongRunning bool
 }
 
 func (s *slot) recordProgress() { s.progressTime.Store(int64(time.Since(s.activeAt))) }
@@ -65,7 +71,8 @@ type peerBackoff struct {
 //
 // A transfer begins while fewer than a window of more urgent ones are active, and fewer than half a window to its
 // peer. Each class of priorities has at least one active transfer, and at most two windows. Those
-// whose peer is silent use no bandwidth, and do not count.
+// whose peer is silent use no bandwidth, and do not count. Nor do those that wait for a link which
+// the transfer does not cross: see fitsInWindow.
 type transferQueue struct {
 	transport *Transport
 
@@ -77,8 +84,8 @@ type transferQueue struct {
 }
 
 // acquireSlot waits for a transfer's turn, and first calls onWait if that has not come. After a success, the caller must call releaseSlot.
-func (q *transferQueue) acquireSlot(ctx context.Context, kind slotKind, r rank, peer Peer, onWait func()) (*slot, error) {
-	s := &slot{kind: kind, rank: r, peer: peer, queuedAt: time.Now(), ready: make(chan struct{})}
+func (q *transferQueue) acquireSlot(ctx context.Context, kind slotKind, r rank, chain []Peer, onWait func()) (*slot, error) {
+	s := &slot{kind: kind, rank: r, chain: chain, peer: chain[0], queuedAt: time.Now(), ready: make(chan struct{})}
 	q.mutex.Lock()
 	index, _ := slices.BinarySearchFunc(q.waiting, r, func(other *slot, r rank) int { return other.rank.compare(r) })
 	q.waiting = slices.Insert(q.waiting, index, s)
@@ -104,7 +111,7 @@ func (q *transferQueue) acquireSlot(ctx context.Context, kind slotKind, r rank, 
 func (q *transferQueue) recordConnection(s *slot) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	s.isConnected = true
+	s.isConnected, s.connectedAt = true, time.Now()
 	delete(q.backoffs, s.peer)
 	q.activateSlots()
 }
@@ -159,15 +166,23 @@ func (q *transferQueue) activateSlots() {
 	}
 	now := time.Now()
 	window, silence := q.transport.link.getLimits(now)
-	delay := silence
+	statuses, interval := q.transport.link.getPeerStatuses(now), q.transport.link.getHeartbeatInterval()
+	isRateLimited := q.transport.config.SendLimiter.hasWaiters()
+	delay := interval // No event tells the queue that a status or isLongRunning has changed.
 	var counted []*slot
 	for _, s := range q.active {
 		if remaining := silence - now.Sub(s.getLastProgress()); remaining > 0 {
 			counted, delay = append(counted, s), min(delay, remaining)
+			s.status = getChainStatus(s.chain, statuses)
+			maxDuration := silenceIntervals * interval
+			if s.status == peerCongested {
+				maxDuration = silence
+			}
+			s.isLongRunning = s.isConnected && !isRateLimited && now.Sub(s.connectedAt) >= maxDuration
 		}
 	}
 	q.waiting = slices.DeleteFunc(q.waiting, func(s *slot) bool {
-		if !fitsInWindow(s, counted, window) {
+		if s.status = getChainStatus(s.chain, statuses); !fitsInWindow(s, counted, window, statuses) {
 			return false
 		}
 		if s.kind != slotDial {
@@ -180,7 +195,7 @@ func (q *transferQueue) activateSlots() {
 		} else if !s.isConnected && !mayDial(s, counted, hasFailed) {
 			return false
 		}
-		s.activeAt = now
+		s.activeAt, s.connectedAt = now, now
 		q.active, counted = append(q.active, s), append(counted, s)
 		close(s.ready)
 		return true
@@ -194,17 +209,42 @@ func (q *transferQueue) activateSlots() {
 	}
 }
 
-func fitsInWindow(s *slot, active []*slot, window int) bool {
+// getChainStatus returns peerCongested if any hop has that status, and otherwise the status of the first.
+func getChainStatus(chain []Peer, statuses map[string]peerStatus) peerStatus {
+	if slices.ContainsFunc(chain, func(hop Peer) bool { return statuses[hop.Name] == peerCongested }) {
+		return peerCongested
+	}
+	if status, isMeasured := statuses[chain[0].Name]; isMeasured || statuses == nil {
+		return status
+	}
+	return peerUnmeasured
+}
+
+// sharesBottleneck reports whether two transfers have the same chain, or a congested peer in common.
+func sharesBottleneck(s, other *slot, statuses map[string]peerStatus) bool {
+	return slices.Equal(s.chain, other.chain) || s.status == peerCongested && slices.ContainsFunc(s.chain, func(hop Peer) bool {
+		return statuses[hop.Name] == peerCongested && slices.Contains(other.chain, hop)
+	})
+}
+
+// fitsInWindow reports whether s may begin. Each status has a window of its own, and congestion does not
+// shrink that of the responsive peers. A transfer that is long-running although the cell's limiter is idle
+// waits for something on its own path, such as a later hop, and counts only for those that share its bottleneck.
+func fitsInWindow(s *slot, active []*slot, window int, statuses map[string]peerStatus) bool {
+	if s.status == peerResponsive {
+		window = maxWindow
+	}
 	var classCount, precedingCount, peerCount int
 	for _, other := range active {
-		if other.kind == slotForward {
+		isSamePath := sharesBottleneck(s, other, statuses)
+		if other.kind == slotForward || !isSamePath && (other.isLongRunning || other.status != s.status) {
 			continue
 		}
 		if other.rank.priority.getClass() == s.rank.priority.getClass() {
 			classCount++
 		}
 		if other.rank.compare(s.rank) < 0 {
-			if precedingCount++; other.peer == s.peer {
+			if precedingCount++; isSamePath || other.peer == s.peer {
 				peerCount++
 			}
 		}

@@ -108,7 +108,7 @@ func TestQueueBeginsTransfersInOrderOfUrgencyWithinItsWindow(t *testing.T) {
 		slots, begun := map[Priority]*slot{}, make(chan *slot, 100)
 		enqueue := func(kind slotKind, priority Priority) {
 			go func() {
-				if acquired, err := queue.acquireSlot(t.Context(), kind, rank{priority: priority}, Peer{Name: fmt.Sprint(priority)}, func() {}); err == nil {
+				if acquired, err := queue.acquireSlot(t.Context(), kind, rank{priority: priority}, []Peer{{Name: fmt.Sprint(priority)}}, func() {}); err == nil {
 					begun <- acquired
 				}
 			}()
@@ -183,7 +183,7 @@ func TestWaitingPushKeepsNoObjectOpen(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := newPipeNetwork(t, nil, "peer")
 		origin := n.cells["origin"]
-		dialing := require.Value(origin.queue.acquireSlot(t.Context(), slotPush, rank{}, Peer{Name: "peer"}, func() {}))
+		dialing := require.Value(origin.queue.acquireSlot(t.Context(), slotPush, rank{}, []Peer{{Name: "peer"}}, func() {}))
 		result := make(chan error)
 		go func() { result <- n.push(0, "peer") }()
 		synctest.Wait()
@@ -245,12 +245,12 @@ func TestCongestionHalvesTheWindowUntilItEnds(t *testing.T) {
 		}
 		for _, expected := range []int{8, 4, 2, 2} {
 			time.Sleep(4 * time.Second)
-			link.recordDelay(3 * time.Second)
-			link.recordDelay(3 * time.Second)
+			link.recordDelay("peer", 3*time.Second)
+			link.recordDelay("peer", 3*time.Second)
 			expectWindow(expected)
 		}
 		for range 3 {
-			link.recordSuccess()
+			link.recordSuccess("peer")
 		}
 		expectWindow(3)
 		time.Sleep(30 * time.Second)

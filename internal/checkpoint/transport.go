@@ -148,7 +148,7 @@ func (t *Transport) abandonBytes(byteCount int64) {
 func NewTransport(config TransportConfig) *Transport {
 	config.StallTimeout = cmp.Or(config.StallTimeout, defaultStallTimeout)
 	config.Pool = cmp.Or(config.Pool, NewConnectionPool(0))
-	t := &Transport{config: config, link: linkMonitor{stallTimeout: config.StallTimeout}}
+	t := &Transport{config: config, link: linkMonitor{stallTimeout: config.StallTimeout, peers: map[string]peerSamples{}}}
 	t.queue = transferQueue{transport: t, backoffs: map[Peer]peerBackoff{}}
 	return t
 }
