@@ -688,6 +688,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A quarantine discarded a result that its cell could send | [bug-quarantine-discards-result](bug-quarantine-discards-result.md) |
 | A borrower kept its power above a lowered quota | [bug-borrower-keeps-lowered-quota](bug-borrower-keeps-lowered-quota.md) |
 | Congestion quarantined healthy cells, and never ended | [bug-congestion-discards-results](bug-congestion-discards-results.md) |
+| One slow platform blocked a cell's transfers to healthy ones | [bug-slow-platform-blocks-transfers](bug-slow-platform-blocks-transfers.md) |
 | A cell was "safe to switch off" with the only copy of an ingested file | [bug-drain-ignores-staged-ingest](bug-drain-ignores-staged-ingest.md) |
 | An eviction at contact discarded the points of the gap | [bug-eviction-drops-point](bug-eviction-drops-point.md) |
 | The executor ran other code than was submitted | [bug-executor-runs-other-code](bug-executor-runs-other-code.md) |
