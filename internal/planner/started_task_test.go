@@ -52,3 +52,17 @@ func TestStartedTaskAboveALoweredQuotaCanBeUpdated(t *testing.T) {
 	s.execute(newUpdateCommand("job", &pb.Amendment{Deadline: s.now + 2*hour}))
 	expectEqual(t, "deadline", s.tasks["job"].Spec.Deadline, s.now+2*hour)
 }
+
+func TestJobWithoutATargetFinishesOnItsFailingCellJustBeforeItsDeadline(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.submit("job", 170, 5*second, 5500)
+	s.advance(2700)
+	publication := s.newPublication("p0-c0", 2000)
+	publication.Telemetry.Degraded = true
+
+	s.execute(newPublishCommand(publication))
+
+	expectEqual(t, "the job is saving", s.tasks["job"].Move != nil, false)
+	s.advance(3 * second)
+	s.expectStatus("job", pb.Status_STATUS_SUCCEEDED)
+}

@@ -74,15 +74,20 @@ func (m *Manager) evacuateCell(now int64, cell *ledger.Cell) {
 			return
 		}
 		// A failing cell may die at any moment, so a job with nowhere to run is saved and deferred,
-		// unless that would save none of its work. So is a job that is deferred anyway. Any other continues in place, and delays the drain.
+		// unless that would save none of its work, or cost it its deadline. So is a job that is deferred anyway. Any other continues in place, and delays the drain.
 		lostWork := lifecycle.EstimateLostWork(now, task, lifecycle.InterruptionMove)
-		canMove := found || isFailing && lostWork <= task.Spec.Power*handoffMargin || lostWork == 0 && !ledger.IsAccepting(task.Decision.Outcome)
+		canMove := found || isFailing && lostWork <= task.Spec.Power*handoffMargin && !finishesOnlyInPlace(now, task) || lostWork == 0 && !ledger.IsAccepting(task.Decision.Outcome)
 		if canMove && m.beginMove(now, task, target, &ledgerpb.Move{Reason: umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED, IsEvacuation: true}, nil) {
 			pipeline = m.MeasurePipeline(now, cell.Name)
 		} else {
 			m.searchRetryTimes[task.Id] = now + moveRetryDelay
 		}
 	}
+}
+
+// finishesOnlyInPlace reports whether the task's reservation finishes it so near its deadline that, once saved, it would be rejected instead of deferred.
+func finishesOnlyInPlace(now int64, task *ledgerpb.Task) bool {
+	return lifecycle.ComputeUncoveredWork(task) == 0 && now < lifecycle.GetReservationEnd(task) && now+handoffMargin >= task.Spec.Deadline-lifecycle.RejectionMargin
 }
 
 // mustFinishInPlace reports whether the task's reservation finishes it, and its deadline leaves a move too little time for its stop signal.
