@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"cmp"
-	"errors"
 	"flag"
 	"io"
 	"maps"
@@ -149,12 +148,23 @@ func TestSaveWorkload(t *testing.T) {
 	requireCoverage(t, runSeeds(t, WorkloadSaves, 10), "evictions", "stop signals", "saves checked")
 }
 
-func TestContendedJobsKeepTheirSaves(t *testing.T) {
-	var violation error
-	for _, seed := range []uint64{9505800, 9512216, 9513525, 9517544, 9517721, 9518060, 9519957, 9519979} {
-		violation = errors.Join(violation, Run(WorkloadContention, seed, nil).Err)
+// requireKnownViolation requires that the seed fails with expectedMessage, as knownIssue describes.
+func requireKnownViolation(t *testing.T, workload Workload, seed uint64, knownIssue, expectedMessage string) {
+	t.Helper()
+	violation := Run(workload, seed, nil).Err
+	if violation != nil && !strings.Contains(violation.Error(), expectedMessage) {
+		t.Fatalf("seed %d: violation = %v, expected %q", seed, violation, expectedMessage)
 	}
-	require.ExpectedFailure(t, "contention-loses-save", violation)
+	require.ExpectedFailure(t, knownIssue, violation)
+}
+
+func TestContendedJobsKeepTheirSaves(t *testing.T) {
+	for _, seed := range []uint64{9512216, 9513525, 9517544, 9519957, 9519979} {
+		require.NoError(t, Run(WorkloadContention, seed, nil).Err)
+	}
+	requireKnownViolation(t, WorkloadContention, 9505800, "contention-loses-save", "save time: epoch 1 on p0-c1 lost 1.5s")
+	requireKnownViolation(t, WorkloadContention, 9518060, "contention-loses-save", "save time: epoch 1 on p0-c1 lost 750ms")
+	requireKnownViolation(t, WorkloadContention, 9517721, "move-skips-power-wait", "power wait: the move of epoch 1 from p0-c1 discarded 750ms")
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
