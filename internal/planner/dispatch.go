@@ -7,6 +7,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/planner/gaps"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/liveness"
 	"github.com/kobalt-orbital/umbra/internal/planner/telemetry"
 )
 
@@ -93,7 +94,7 @@ func (p *Planner) findNextVisitTime(now int64, cell *cellEntry) int64 {
 		}
 	}
 	next := min(now+maxVisitDelay, p.findStalenessTime(cell), p.findRiseExpiry(cell), cell.nextLimitAt, cell.trend.FindNextChange(now))
-	next = min(next, p.findGapFillTime(now, cell))
+	next = liveness.FindReviewTime(now, cell.Cell, min(next, p.findGapFillTime(now, cell)))
 	if cell.isFillOwed {
 		next = min(next, cell.nextFillAt)
 	}

@@ -167,6 +167,7 @@ func (p *Planner) completeTransaction(transaction *ledgerpb.Transaction) {
 	p.assignDevices(transaction)
 	p.reconcileTransaction(transaction)
 	p.liveness.CompleteTransaction(transaction)
+	p.liveness.CollectFromProducers(transaction)
 	p.followProducers(transaction)
 	p.dependencies.CompleteTransaction(transaction)
 	gaps.CompleteTransaction(p.state, transaction)

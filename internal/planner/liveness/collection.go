@@ -183,14 +183,14 @@ func (m *Monitor) RecordMissingResult(now int64, cellName string, report *ledger
 	return m.committer.CommitResult(m.committer.NewTransaction(now, task), commit.EmptyResult)
 }
 
-// ReviewCollections requeues the tasks that await a result from cell in vain, or whose extended deadline lets them run again.
+// ReviewCollections requeues the tasks that await a result from cell in vain, or for which shouldRestart holds.
 func (m *Monitor) ReviewCollections(now int64, cell *ledger.Cell) {
 	if cell.Record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED || m.isResponsive(now, cell) && !ledger.HasDiskFault(cell.Record) {
 		return
 	}
 	for task := range m.state.RereadTasks(cell.StartedTasks) {
 		fenced := ledger.GetFencedInstance(task)
-		if fenced != nil && (!m.mayReturnResult(now, task, fenced) || !fenced.HasExited && now < lifecycle.ComputeRestartExpiry(task, ledger.GetResumePoint(task))-recoveryMargin) {
+		if fenced != nil && (!m.mayReturnResult(now, task, fenced) || shouldRestart(now, task, fenced)) {
 			_ = m.committer.CommitTasks(now, m.placer.Requeue(now, task, umbrav1.ReasonCode_REASON_CODE_CELL_LOST))
 		}
 	}
