@@ -104,7 +104,7 @@ func (c *Cell) advanceClaim(j *job) bool {
 		c.completeAdoption(j)
 		return true
 	case c.isSynchronized && !hasClaimedEpoch && (cl.isDecided || isObsolete):
-		if j.hasCollectableResult() {
+		if c.hasCollectableResult(j) {
 			c.endClaim(j)
 			c.saveJobRecord(j)
 		} else {
@@ -134,9 +134,9 @@ func (c *Cell) advanceClaim(j *job) bool {
 	return cl.mayRun
 }
 
-// hasCollectableResult reports whether the job has succeeded, and the ledger can verify what its result continues. That of release 0.4.0 has no ancestry.
-func (j *job) hasCollectableResult() bool {
-	return j.holdsSuccess() && (j.origin != nil || j.commit.ancestry != nil || !ledger.HasData(j.commit.content))
+// hasCollectableResult reports whether the job has exited by itself, and the ledger can verify what its result continues. That of release 0.4.0 has no ancestry.
+func (c *Cell) hasCollectableResult(j *job) bool {
+	return c.holdsResult(j) && (j.origin != nil || j.commit.ancestry != nil || !ledger.HasData(j.commit.content))
 }
 
 // isClaimLost reports whether the job has a claim without an instance, and will not start one.

@@ -5,21 +5,31 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-// A schedule omits a task that has finished, and also one that was fenced and waits. So the cell keeps the success of an
+// A schedule omits a task that has finished, and also one that was fenced and waits. So the cell keeps the result of an
 // instance that its schedule no longer shows, and offers it. The planner answers with a collecting instance, or declines.
 
 // holdsSuccess reports whether the job has succeeded as far as the cell knows, and its result is or can be stored.
 func (j *job) holdsSuccess() bool {
+	return j.holdsExit() && (j.phase != phaseExited || j.exit.ExitCode == 0 && j.exit.Failure == "")
+}
+
+// holdsExit is holdsSuccess for any exit code. It excludes an interruption, which uses no attempt, and a timeout, which may be revoked.
+func (j *job) holdsExit() bool {
 	if j.phase != phaseExited {
 		return j.phase == phaseRunning && j.hasEnded
 	}
-	return j.exit.ExitCode == 0 && j.exit.Failure == "" && !j.exit.Interrupted && (j.commit.isCaptured || j.retry.failureCount < maxCommitFailures)
+	return !j.exit.IsTimedOut && !j.exit.Interrupted && (j.commit.isCaptured || j.retry.failureCount < maxCommitFailures)
+}
+
+// holdsResult reports whether the job has an exit to offer after a fence. A restore decides a failure from the inventory instead.
+func (c *Cell) holdsResult(j *job) bool {
+	return j.holdsSuccess() || j.holdsExit() && !c.isReconciling()
 }
 
 // keepsResult reports whether the job's instance is fenced, and its task may yet collect its result.
 func (c *Cell) keepsResult(j *job) bool {
 	switch {
-	case !j.holdsSuccess() || j.claim != nil || c.isCurrent(j):
+	case !c.holdsResult(j) || j.claim != nil || c.isCurrent(j):
 		return false
 	case c.isOwner(j):
 		return ledger.MayCollect(j.task, c.config.Name, j.epoch)

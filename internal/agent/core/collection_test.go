@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
+	"github.com/kobalt-orbital/umbra/internal/driver"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -93,4 +94,25 @@ func TestCollectingInstanceWithoutResultRunsNoJob(t *testing.T) {
 		t.Errorf("report = %v, expected epoch 3", report)
 	}
 	h.expectNoOperation(core.OperationStart)
+}
+
+func TestCollectingInstanceCommitsFailureOfFencedOne(t *testing.T) {
+	h := newHarness(t)
+	task, object := h.startJob(1, hour)
+	h.disconnect()
+	h.cell.NotifyExit(h.now, 1, 1, driver.Exit{Code: 3})
+	h.cell.Advance(h.now)
+	h.capture(core.PurposeResult)
+	h = newDisconnectedHarness(h.TB, core.Config{Exits: []*pb.ExitReport{h.savedExits[1]}, StoredObjects: []uint64{1}})
+
+	h.connect()
+	h.expectNoOperation(core.OperationDelete)
+	takeReport(h, (*pb.Report).GetJobEnd)
+	h.put(makeCollecting(task), object)
+	h.complete(core.OperationCapture, core.Result{Content: newContent(3, 2)})
+	h.replicate("a", "b")
+
+	if exit := takeReport(h, (*pb.Report).GetExit); exit.Instance.Epoch != 3 || exit.ExitCode != 3 {
+		t.Errorf("exit = %v, expected exit_code=3 under epoch 3", exit)
+	}
 }

@@ -45,12 +45,13 @@ func (c *Cell) sendContactReport() (wakeAt int64) {
 		c.visitJob(j)
 		isCurrent := j.claim == nil && c.isCurrent(j)
 		switch {
-		case isCurrent && j.hasEnded && !ledger.HasJobExited(j.task), !isCurrent && j.holdsSuccess() && (j.claim == nil || j.hasCollectableResult()) && !j.isResultSettled:
+		case isCurrent && j.hasEnded && !ledger.HasJobExited(j.task), !isCurrent && c.holdsResult(j) && (j.claim == nil || c.hasCollectableResult(j)) && !j.isResultSettled:
 			report.Ended = append(report.Ended, j.getInstance())
 			j.endReportAt = c.now + progressInterval
 		case isCurrent && j.phase != phaseAbsent && ledger.AwaitsStart(j.task, c.getLedgerTime()):
 			report.Started = append(report.Started, &ledgerpb.ProgressReport{Instance: j.getInstance(), WorkDone: j.workDone})
-		case !isCurrent && j.claim == nil && j.savedPoint != nil && !slices.Contains(contact.points, j.savedPoint):
+		}
+		if !isCurrent && j.claim == nil && j.savedPoint != nil && (!j.holdsSuccess() || j.isResultSettled) && !slices.Contains(contact.points, j.savedPoint) {
 			contact.points = append(contact.points, j.savedPoint)
 		}
 		if j.claim != nil && (!j.claim.HasResult || j.holdsSuccess() && j.commit.isCaptured) {
