@@ -10,6 +10,7 @@
 
 **Cost.** Where most cells' clocks are wrong, the correction of a followed step back also has that delay.
 
-**Limit.** If servers and cells all start in one wrong time, its correction looks like an error, and its first recurrence like the correction.
+**Limit.** If servers and cells all start in one wrong time, its correction looks like an error, and its first recurrence like the correction. Treating it as an error would hold rejections past true deadlines after every error backward.
+`TestReturnToAnErrorThatAllClocksStartedWithIsReported` is the expected failure.
 
 **Tests.** `TestClockErrorThatRecursAfterItsCorrectionIsDelayedAndReported` and `TestReturnToATimeThatWitnessesContradictedIsDelayed`.

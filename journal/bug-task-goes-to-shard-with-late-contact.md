@@ -8,5 +8,6 @@
 
 **Fix.** A shard without a schedulable cell reports its next planned contact. A task, or a new array or pipeline, avoids a shard whose contact leaves less than its duration
 before its deadline. Choosing the earliest contact instead would send every task to one shard.
+The first version counted every platform, and a second independent test showed that a drained one in contact made its shard look timely. Only platforms with a cell for new jobs count now.
 
-**Test.** `TestTaskLeavesAHomeWhoseNextContactIsTooLate` and `TestPressureOfAShardOutOfContactHasItsNextContact`.
+**Test.** `TestTaskLeavesAHomeWhoseNextContactIsTooLate`, `TestContactOfADrainedPlatformIsNotTheShardsNextContact` and `TestPressureOfAShardOutOfContactHasItsNextContact`.

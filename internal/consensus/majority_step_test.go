@@ -1,8 +1,11 @@
 package consensus
 
 import (
+	"errors"
 	"testing"
 	"time"
+
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
 
 func (g *manualGroup) expectLeaderClockError(expected time.Duration) {
@@ -99,4 +102,22 @@ func TestReturnToATimeThatWitnessesContradictedIsDelayed(t *testing.T) {
 	g.runWithWitnesses(2*maxStepDelay, correction)
 
 	g.expectLeaderClockError(correction)
+}
+
+func TestReturnToAnErrorThatAllClocksStartedWithIsReported(t *testing.T) {
+	const correction = -10 * time.Minute
+	g := newManualGroup(t, "a", "b", "c")
+	g.runWithWitnesses(10*time.Second, 0)
+	g.wallOffsets["a"], g.wallOffsets["b"], g.wallOffsets["c"] = correction, correction, correction
+	g.runWithWitnesses(2*maxStepDelay, correction)
+	g.expectLeaderClockError(correction)
+
+	clear(g.wallOffsets)
+	g.runWithWitnesses(2*maxStepDelay, 0)
+
+	var err error
+	if g.expectLeaderClockError(0); g.nodes["a"].LastClockStep() == nil {
+		err = errors.New("the step forward was followed as a correction, and is not reported")
+	}
+	require.ExpectedFailure(t, "majority-clock-error", err)
 }

@@ -19,3 +19,16 @@ func TestPressureOfAShardOutOfContactHasItsNextContact(t *testing.T) {
 		t.Errorf("NextContactAt = %d, expected %d", actual, expected)
 	}
 }
+
+func TestContactOfADrainedPlatformIsNotTheShardsNextContact(t *testing.T) {
+	d := newDataPlane(t, 2, 1)
+	expected := d.now + 10*minute
+	d.execute(&pb.Command{Kind: &pb.Command_Drain{Drain: &pb.DrainCommand{Cell: "p1-c0", Draining: true}}}, pb.Refusal_REFUSAL_NONE)
+	d.planGroundLink(0, 10*minute)
+	d.silencePlatform("p0")
+	d.advance(4 * second)
+
+	if actual := d.planner.MeasurePressure(d.now).NextContactAt; actual != expected {
+		t.Errorf("NextContactAt = %d, expected %d", actual, expected)
+	}
+}

@@ -1,6 +1,9 @@
 package planner
 
 import (
+	"slices"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/planner/estimates"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
@@ -54,11 +57,14 @@ func (p *Planner) MeasurePressure(now int64) Pressure {
 	return result
 }
 
-// findNextContact returns the first planned contact of any platform that runs jobs, timeline.Forever if none follows, or 0 during one.
+// findNextContact returns the first planned contact of any platform with a cell for new jobs, timeline.Forever if none follows, or 0 during one.
 func (p *Planner) findNextContact(now int64) int64 {
 	contactAt := int64(timeline.Forever)
+	isInService := func(cell *ledger.Cell) bool {
+		return ledger.IsSchedulableAtContact(cell.Record) && !cell.Record.Cordoned
+	}
 	for _, platform := range p.replicas.ListPlatforms() {
-		if !platform.IsGround() {
+		if !platform.IsGround() && slices.ContainsFunc(platform.Cells, isInService) {
 			contactAt = min(contactAt, p.state.GetNextContact(platform.Name, now))
 		}
 	}
