@@ -61,6 +61,9 @@ func (p *Planner) finishRestore(now int64, command *ledgerpb.FinishRestoreComman
 			_ = p.committer.CommitTasks(now, task)
 		}
 	}
+	for _, point := range p.replicas.TakePostponedPoints() {
+		p.recordFencedPoint(now, point.TaskID, point.Cell, point.Report)
+	}
 	p.liveness.CollectRestoredResults(now)
 	return result
 }

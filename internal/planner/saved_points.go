@@ -19,10 +19,14 @@ func (p *Planner) recordSavedPoint(now int64, cellName string, point *ledgerpb.C
 	}
 }
 
-// recordFencedPoint records point, which may be nil, if the named cell is one of the task's fenced instance. A restore takes the points from its inventories.
+// recordFencedPoint records point, which may be nil, if the named cell is one of the task's fenced instance.
 func (p *Planner) recordFencedPoint(now int64, id uint64, cellName string, point *ledgerpb.CheckpointReport) {
 	old := p.state.Task(id)
-	if ledger.ViewFenceFrom(ledger.GetFencedInstance(old), cellName) != nil && ledger.NeedsObject(old.Spec) && !p.state.MayAdoptData(old) {
+	switch fenced := ledger.ViewFenceFrom(ledger.GetFencedInstance(old), cellName); {
+	case fenced == nil || !ledger.NeedsObject(old.Spec):
+	case p.state.MayAdoptData(old):
+		p.replicas.PostponePoint(id, fenced, point)
+	default:
 		p.commitPoint(now, old, cellName, point)
 	}
 }
