@@ -719,5 +719,6 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | After a failover, each idle webhook scanned the change feed | [bug-watchers-rescan-feed](bug-watchers-rescan-feed.md) |
 | A stalled TLS handshake leaked a connection of the leader | [bug-webhook-leaks-handshakes](bug-webhook-leaks-handshakes.md) |
 | A task gave up work that its cell was about to report | [bug-late-report-loses-work](bug-late-report-loses-work.md) |
+| A restore discarded a point with staged outputs | [bug-restore-discards-staged-point](bug-restore-discards-staged-point.md) |
 | A restore retried a final failure, and lost its outputs | [bug-restore-retries-final-failure](bug-restore-retries-final-failure.md) |
 | An update deferred a task after its deadline | [bug-update-defers-overdue-task](bug-update-defers-overdue-task.md) |
