@@ -684,6 +684,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | The return of a source discarded the job on its partner | [bug-source-overtakes-partner](bug-source-overtakes-partner.md) |
 | The planner acted on a returning cell before its reports | [bug-contact-precedes-reports](bug-contact-precedes-reports.md) |
 | A fence discarded the result and the points that its cell had yet to report | [bug-fence-discards-unreported-work](bug-fence-discards-unreported-work.md) |
+| A job ran again after its final failure, because its cell was fenced | [bug-fence-discards-failure](bug-fence-discards-failure.md) |
+| A fence rejected a finished stage whose producer had time to run again | [bug-fence-rejects-finished-stage](bug-fence-rejects-finished-stage.md) |
 | A restore rejected a job that had succeeded, because another platform was in its gap | [bug-restore-voids-fence](bug-restore-voids-fence.md) |
 | A quarantine discarded a result that its cell could send | [bug-quarantine-discards-result](bug-quarantine-discards-result.md) |
 | A borrower kept its power above a lowered quota | [bug-borrower-keeps-lowered-quota](bug-borrower-keeps-lowered-quota.md) |
