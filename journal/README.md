@@ -724,3 +724,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A restore discarded a point with staged outputs | [bug-restore-discards-staged-point](bug-restore-discards-staged-point.md) |
 | A restore retried a final failure, and lost its outputs | [bug-restore-retries-final-failure](bug-restore-retries-final-failure.md) |
 | An update deferred a task after its deadline | [bug-update-defers-overdue-task](bug-update-defers-overdue-task.md) |
+| A cell let a job that forbids suspension continue | [bug-cell-continues-unsuspendable-job](bug-cell-continues-unsuspendable-job.md) |
+| An evacuation rejected a job just before its end | [bug-evacuation-rejects-finishing-job](bug-evacuation-rejects-finishing-job.md) |
+| A restored ledger recorded a point that its holder had deleted | [bug-forgotten-claim-names-deleted-point](bug-forgotten-claim-names-deleted-point.md) |
+| A stage behind a late producer was credited with work | [bug-late-stage-gets-false-work](bug-late-stage-gets-false-work.md) |
+| The restore of a newer archive dropped its shards and revocations | [bug-newer-archive-loses-directory](bug-newer-archive-loses-directory.md) |
+| Without cgroups, one preallocation in /tmp took the host's memory | [bug-preallocation-takes-host-memory](bug-preallocation-takes-host-memory.md) |
+| A stage preempted jobs, and was not dispatched | [bug-stage-preempts-for-nothing](bug-stage-preempts-for-nothing.md) |
