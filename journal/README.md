@@ -731,3 +731,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | The restore of a newer archive dropped its shards and revocations | [bug-newer-archive-loses-directory](bug-newer-archive-loses-directory.md) |
 | Without cgroups, one preallocation in /tmp took the host's memory | [bug-preallocation-takes-host-memory](bug-preallocation-takes-host-memory.md) |
 | A stage preempted jobs, and was not dispatched | [bug-stage-preempts-for-nothing](bug-stage-preempts-for-nothing.md) |
+| The test of a plan's shard ran before the first probes | [bug-plan-test-precedes-probes](bug-plan-test-precedes-probes.md) |

@@ -10,6 +10,8 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/server/convert"
 )
 
 func TestPlanFindsAFinishedDependencyOnTheShardOfItsGroup(t *testing.T) {
@@ -34,6 +36,19 @@ func TestPlanHasTheOutcomeOfTheShardThatDecidesTheSubmission(t *testing.T) {
 	// Only shard 1 has a cell that is large enough.
 	require.Value(c.operator.Telemetry.PublishTelemetry(ctx, &umbrav1.PublishTelemetryRequest{Incarnation: 1, Sequence: 1, ValidUntil: timestamppb.New(time.Now().Add(time.Hour)),
 		Cells: []*umbrav1.CellTelemetry{{Cell: "p1-c2", Platform: "p1", PowerLimitWatts: 9000, HeatLimitWatts: 9000, RatedPowerWatts: 9000, RatedHeatWatts: 9000}}}))
+	// Until a server's probes have shown the cells of both shards, it sends every new group to one of them.
+	for name, node := range c.nodes {
+		require.WaitUntil(t, name+" plans groups on both shards", func() bool {
+			outcomes := map[umbrav1.Outcome]bool{}
+			for index := range 20 {
+				spec := newTestSpec(5000)
+				spec.Group = fmt.Sprint("group", index)
+				submit := &ledgerpb.SubmitCommand{Tenant: testTenant, Spec: require.Value(convert.ToLedgerSpec(spec))}
+				outcomes[require.Value(node.server.submissions.PlanSubmission(ctx, submit)).Task.Decision.Outcome] = true
+			}
+			return len(outcomes) > 1
+		})
+	}
 	for index := range 20 {
 		spec := newTestSpec(5000)
 		spec.Group = fmt.Sprint("group", index)
