@@ -20,3 +20,4 @@
   failed, because it counts as having reported until its timeout. The restart would have to await an acknowledgement of the fence, which delays every restart by a round trip. That is untried.
 - Pipelines 27. A source hands a job off, is rolled back, and finishes the job under its own grant. Its partner is reset. At contact the partner's lost claim is decided at once, and the task
   is rejected after its deadline, although the source's contact report lists the job as ended. The ledger would have to collect from a cell whose handoff it has seen. No fix was tried.
+- Pipelines 5005, 5045, 5243 and 5292, restores 5017, 15100499 and 15100717, gaps 9601105 and fleet 9600141 break the same rule. Their causes are not established, and may differ from these two.
