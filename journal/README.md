@@ -652,6 +652,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A small archive hung an agent or filled its disk | [bug-unbounded-unpacking](bug-unbounded-unpacking.md) |
 | A task read an input that was damaged in transit | [bug-unchecked-reads](bug-unchecked-reads.md) |
 | A failing or quarantined cell counted as one of three healthy copies | [bug-unhealthy-holder](bug-unhealthy-holder.md) |
+| The simulator metered jobs that were suspended | [bug-meter-outlasts-lease](bug-meter-outlasts-lease.md) |
 | CPU time that no limit held | [bug-unmetered-cpu-time](bug-unmetered-cpu-time.md) |
 | A large checkpoint was acknowledged on chunks that nobody had read | [bug-unread-shared-chunks](bug-unread-shared-chunks.md) |
 | Damage that a download met was never repaired | [bug-unreported-damage](bug-unreported-damage.md) |

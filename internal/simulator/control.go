@@ -101,7 +101,7 @@ func (s *Simulator) applyRecord(record journalRecord) error {
 			s.cells[cellIndex].isDegraded = record.IsDegraded
 			s.invalidateForecast(cellIndex)
 			if session := s.cells[cellIndex].session; session != nil {
-				session.queueReading(cellIndex)
+				session.queueReading(cellIndex, time.Now())
 			}
 		}
 		return err

@@ -31,11 +31,29 @@ type session struct {
 	backplaneKey []byte
 	// isGround is set for the stream of ground cells. Only its handler uses it.
 	isGround bool
+	// requestTime is when the last request was applied. unconfirmedSince is the time of the first change of a reading
+	// since the last confirmation, and unansweredSince that of the first one that the last request may precede. Both may be zero.
+	requestTime, unconfirmedSince, unansweredSince time.Time
 }
 
-func (s *session) queueReading(cellIndex int) {
+func (s *session) queueReading(cellIndex int, changeTime time.Time) {
 	s.changedCells[cellIndex] = struct{}{}
+	s.unconfirmedSince, s.unansweredSince = getEarlierTime(s.unconfirmedSince, changeTime), getEarlierTime(s.unansweredSince, changeTime)
 	s.changed.Notify()
+}
+
+// getDrawExpiry returns until when the reported draws can hold. An agent runs jobs for at most hardware.ReadingValidity
+// after a request, and for no longer than that without a reading that has changed.
+func (s *session) getDrawExpiry() time.Time {
+	return getEarlierTime(s.unansweredSince, s.requestTime).Add(hardware.ReadingValidity)
+}
+
+// getEarlierTime returns the earlier of optional and other, or other if optional is zero.
+func getEarlierTime(optional, other time.Time) time.Time {
+	if optional.IsZero() || other.Before(optional) {
+		return other
+	}
+	return optional
 }
 
 func (h hardwareService) Sense(stream grpc.BidiStreamingServer[umbrav1.SenseRequest, umbrav1.SenseResponse]) error {
@@ -43,7 +61,7 @@ func (h hardwareService) Sense(stream grpc.BidiStreamingServer[umbrav1.SenseRequ
 	session := &session{cellIndexByName: map[string]int{}, changedCells: map[int]struct{}{}, changed: wait.NewSignal(), backplaneKey: []byte(rand.Text())}
 	defer s.closeSession(session)
 	requests, receiveError := hardware.ReceiveRequests(stream)
-	// The jobs of an unresponsive agent are suspended by then, so its last draw must not stay on the meters.
+	// The jobs of an unresponsive agent are suspended by then, so another process may attach its cells.
 	timeout := time.NewTimer(hardware.ReadingValidity)
 	defer timeout.Stop()
 	response := &umbrav1.SenseResponse{BackplaneAddress: s.config.BackplaneAddress, BackplaneKey: session.backplaneKey}
@@ -107,6 +125,16 @@ func (s *Simulator) applySenseRequest(ctx context.Context, session *session, req
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := time.Now()
+	// A confirmation declares the readings current, so the model must not lag behind it.
+	s.advance(now)
+	hasExpired := !now.Before(session.getDrawExpiry())
+	if hasExpired {
+		for _, cellIndex := range session.cellIndexByName {
+			s.catchUpCell(cellIndex, now)
+		}
+	}
+	// The agent has sent request after it applied the readings of the last confirmation. The next one has all later changes.
+	session.requestTime, session.unansweredSince, session.unconfirmedSince = now, session.unconfirmedSince, time.Time{}
 	for _, cellIndex := range attachedIndexes {
 		if cell := &s.cells[cellIndex]; cell.session != nil && cell.session.bootID != request.BootId {
 			return status.Errorf(codes.AlreadyExists, "cell %q is attached to another agent, at %s", cell.name, cell.transferAddress)
@@ -138,6 +166,9 @@ func (s *Simulator) applySenseRequest(ctx context.Context, session *session, req
 			s.recordSample(cell, now)
 		}
 	}
+	if hasExpired {
+		s.renewDraws(session, now)
+	}
 	for i, event := range request.JobEvents {
 		cellIndex, ok := session.cellIndexByName[event.Cell]
 		if !ok {
@@ -166,7 +197,7 @@ func (s *Simulator) closeSession(session *session) {
 func (s *Simulator) setSession(cellIndex int, session *session, now time.Time) {
 	cell := s.catchUpCell(cellIndex, now)
 	if cell.session != session {
-		cell.jobPowerMilliwatts, cell.jobHeatMilliwatts, cell.borrowedMilliwatts = 0, 0, 0
+		cell.jobPowerMilliwatts, cell.jobHeatMilliwatts, cell.borrowedMilliwatts, cell.isDrawExpired = 0, 0, 0, false
 	}
 	cell.session = session
 	s.recordSample(cell, now)

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -133,14 +134,39 @@ func (s *Simulator) meterBorrowedPower(draw *umbrav1.CellDraw) int64 {
 func (s *Simulator) meterCell(cell *cell) (powerMilliwatts, heatMilliwatts int64) {
 	safetyPower := min(scenario.ToMilliwatts(s.config.Fleet.SafetyPowerWatts), cell.limits.PowerMilliwatts)
 	safetyHeat := min(scenario.ToMilliwatts(s.config.Fleet.SafetyHeatWatts), cell.limits.HeatMilliwatts)
+	if cell.isDrawExpired {
+		return safetyPower, safetyHeat + cell.transferHeatMilliwatts
+	}
 	powerMilliwatts, heatMilliwatts = safetyPower+cell.jobPowerMilliwatts, safetyHeat+cell.jobHeatMilliwatts+cell.transferHeatMilliwatts
 	// The borrowed power is a mean over past seconds in which it was free. Whatever a job or a cut has taken since is no longer drawn.
 	borrowed := max(0, min(cell.borrowedMilliwatts, cell.limits.PowerMilliwatts-powerMilliwatts, cell.limits.HeatMilliwatts-heatMilliwatts))
 	return powerMilliwatts + borrowed, heatMilliwatts + borrowed
 }
 
+// expireDraw takes the cell's jobs off its meter if their draw has expired by now. The sample has the time of the expiry, however late this runs.
+func (s *Simulator) expireDraw(cell *cell, now time.Time) {
+	if cell.session == nil || cell.isDrawExpired {
+		return
+	}
+	if expiry := cell.session.getDrawExpiry(); !now.Before(expiry) {
+		cell.isDrawExpired = true
+		s.recordSample(cell, slices.MaxFunc([]time.Time{expiry, cell.sampleTime}, time.Time.Compare))
+	}
+}
+
+// renewDraws meters the session's last reported draws again, unless they are still expired after its latest request.
+func (s *Simulator) renewDraws(session *session, now time.Time) {
+	for _, cellIndex := range session.cellIndexByName {
+		if cell := &s.cells[cellIndex]; cell.session == session && cell.isDrawExpired && now.Before(session.getDrawExpiry()) {
+			cell.isDrawExpired = false
+			s.recordSample(cell, now)
+		}
+	}
+}
+
 // recordSample passes the cell's present state to the observers.
 func (s *Simulator) recordSample(cell *cell, now time.Time) {
+	cell.sampleTime = now
 	s.broadcast(func(o *observer) { s.addSample(o, cell, now) })
 }
 

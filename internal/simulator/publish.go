@@ -38,6 +38,8 @@ type publication struct {
 	request     *umbrav1.PublishTelemetryRequest
 	cellIndexes []int
 	changeTimes []time.Time
+	// startTime is that of the simulator when the cells were taken.
+	startTime time.Time
 }
 
 // publisher sends the telemetry of the cells that share a way to the servers.
@@ -127,31 +129,45 @@ func (s *Simulator) publishQueuedCells(ctx context.Context, p *publisher) error 
 	return err
 }
 
+// takePublication builds the request outside the mutex, for which every confirmation of a sensor waits.
 func (s *Simulator) takePublication(p *publisher) publication {
+	taken, cells, forecasts := s.takeQueuedCells(p)
+	var forecast []scenario.Step
+	for i, cellIndex := range taken.cellIndexes {
+		if forecasts[i] != nil {
+			forecast = fitForecast(delayRises(forecasts[i]))
+		}
+		taken.request.Cells = append(taken.request.Cells, s.newTelemetry(cellIndex, &cells[i], taken.startTime, forecast))
+		taken.changeTimes = append(taken.changeTimes, cells[i].changeTime)
+	}
+	return taken
+}
+
+// takeQueuedCells returns a publication whose request has no cells yet, with a copy and the forecast of each. A nil forecast repeats the preceding one.
+func (s *Simulator) takeQueuedCells(p *publisher) (taken publication, cells []cell, forecasts [][]scenario.Step) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := time.Now()
 	s.advance(now)
 	cellCount := min(len(p.queue), maxPublicationCells)
 	s.sequence++
-	taken := publication{
+	taken = publication{
 		request:     &umbrav1.PublishTelemetryRequest{Incarnation: s.incarnation, Sequence: s.sequence, ValidUntil: timestamppb.New(now.Add(s.config.Validity))},
-		cellIndexes: p.queue[:cellCount],
+		cellIndexes: p.queue[:cellCount], startTime: s.startTime,
 	}
 	p.queue = p.queue[cellCount:]
 	if len(p.queue) > 0 {
 		p.cellsQueued.Notify()
 	}
-	var forecast []scenario.Step
+	cells, forecasts = make([]cell, cellCount), make([][]scenario.Step, cellCount)
 	for i, cellIndex := range taken.cellIndexes {
 		if i == 0 || !s.model.HaveEqualLimits(cellIndex, taken.cellIndexes[i-1]) {
-			forecast = fitForecast(delayRises(s.model.GetForecast(cellIndex, now.Sub(s.startTime))))
+			forecasts[i] = s.model.GetForecast(cellIndex, now.Sub(s.startTime))
 		}
-		taken.request.Cells = append(taken.request.Cells, s.newTelemetry(cellIndex, forecast))
-		taken.changeTimes = append(taken.changeTimes, s.cells[cellIndex].changeTime)
+		cells[i] = s.cells[cellIndex]
 		s.cells[cellIndex].changeTime = time.Time{}
 	}
-	return taken
+	return taken, cells, forecasts
 }
 
 // delayRises starts each increase of a limit riseDelay later, so that the
@@ -187,8 +203,8 @@ func getLowerLimits(a, b scenario.Limits) scenario.Limits {
 	return scenario.Limits{PowerMilliwatts: min(a.PowerMilliwatts, b.PowerMilliwatts), HeatMilliwatts: min(a.HeatMilliwatts, b.HeatMilliwatts)}
 }
 
-func (s *Simulator) newTelemetry(cellIndex int, forecast []scenario.Step) *umbrav1.CellTelemetry {
-	fleet, cell := &s.config.Fleet, &s.cells[cellIndex]
+func (s *Simulator) newTelemetry(cellIndex int, cell *cell, startTime time.Time, forecast []scenario.Step) *umbrav1.CellTelemetry {
+	fleet := &s.config.Fleet
 	telemetry := &umbrav1.CellTelemetry{
 		Cell: cell.name, Platform: scenario.FormatPlatformName(cellIndex / fleet.CellsPerPlatform),
 		SafetyPowerWatts: fleet.SafetyPowerWatts, SafetyHeatWatts: fleet.SafetyHeatWatts,
@@ -213,7 +229,7 @@ func (s *Simulator) newTelemetry(cellIndex int, forecast []scenario.Step) *umbra
 			continue
 		}
 		telemetry.Forecast = append(telemetry.Forecast,
-			&umbrav1.ForecastStep{Start: timestamppb.New(s.startTime.Add(step.Start)), PowerLimitWatts: powerWatts, HeatLimitWatts: heatWatts})
+			&umbrav1.ForecastStep{Start: timestamppb.New(startTime.Add(step.Start)), PowerLimitWatts: powerWatts, HeatLimitWatts: heatWatts})
 	}
 	return telemetry
 }

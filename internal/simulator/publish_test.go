@@ -81,7 +81,7 @@ func TestFitForecastFoldsItsTailIntoTheLowestLimit(t *testing.T) {
 
 func TestForecastKeepsTheSensedLimitUntilItsFirstRise(t *testing.T) {
 	s := &Simulator{config: Config{Fleet: scenario.NewFleet(1, 1)}, cells: []cell{{limits: scenario.Limits{PowerMilliwatts: 2000, HeatMilliwatts: 1000}}}}
-	telemetry := s.newTelemetry(0, []scenario.Step{
+	telemetry := s.newTelemetry(0, &s.cells[0], s.startTime, []scenario.Step{
 		{Limits: scenario.Limits{PowerMilliwatts: 2000, HeatMilliwatts: 1007}},
 		{Start: time.Second, Limits: scenario.Limits{PowerMilliwatts: 1900, HeatMilliwatts: 1007}},
 		{Start: 2 * time.Second, Limits: scenario.Limits{PowerMilliwatts: 1900, HeatMilliwatts: 1500}},

@@ -79,6 +79,8 @@ type Simulator struct {
 	transfers transferMeter
 	observers map[*observer]struct{}
 	sequence  uint64
+	// wakeTime is the earliest of the platforms'.
+	wakeTime time.Duration
 }
 
 type platform struct {
@@ -99,6 +101,9 @@ type cell struct {
 	changeTime time.Time
 
 	session *session // Nil without an agent.
+	// isDrawExpired is set from the session's getDrawExpiry until its next request.
+	isDrawExpired bool
+	sampleTime    time.Time
 	// transferAddress and backplaneKey outlast the session, so that jobs can leave a cell without a sensor.
 	transferAddress        string
 	backplaneKey           []byte
@@ -219,18 +224,20 @@ func (s *Simulator) resetModels(model *scenario.LimitModel, startTime time.Time)
 // invalidateForecast makes the next advance sample and publish a cell.
 func (s *Simulator) invalidateForecast(cellIndex int) {
 	s.cells[cellIndex].forecastTime = -scenario.Never
-	s.platforms[cellIndex/s.config.Fleet.CellsPerPlatform].wakeTime = -scenario.Never
+	s.platforms[cellIndex/s.config.Fleet.CellsPerPlatform].wakeTime, s.wakeTime = -scenario.Never, -scenario.Never
 	s.modelChanged.Notify()
 }
 
 // advance brings every platform that is due up to now, and returns when the next one is due.
 func (s *Simulator) advance(now time.Time) time.Time {
-	wakeTime := scenario.Never
-	for platformIndex := range s.platforms {
-		s.catchUpPlatform(platformIndex, now)
-		wakeTime = min(wakeTime, s.platforms[platformIndex].wakeTime)
+	if s.wakeTime <= now.Sub(s.startTime) {
+		s.wakeTime = scenario.Never
+		for platformIndex := range s.platforms {
+			s.catchUpPlatform(platformIndex, now)
+			s.wakeTime = min(s.wakeTime, s.platforms[platformIndex].wakeTime)
+		}
 	}
-	return s.startTime.Add(wakeTime)
+	return s.startTime.Add(s.wakeTime)
 }
 
 // catchUpPlatform advances a platform that is due. Hardware does not wait for this
@@ -248,6 +255,7 @@ func (s *Simulator) catchUpPlatform(platformIndex int, now time.Time) {
 // catchUpCell returns a cell whose meters may record a change at now, which keeps its samples in order.
 func (s *Simulator) catchUpCell(cellIndex int, now time.Time) *cell {
 	s.catchUpPlatform(cellIndex/s.config.Fleet.CellsPerPlatform, now)
+	s.expireDraw(&s.cells[cellIndex], now)
 	return &s.cells[cellIndex]
 }
 
@@ -259,24 +267,32 @@ func (s *Simulator) advancePlatform(platformIndex int, now time.Time) {
 		platform.refreshTime = elapsed + s.config.Validity/3
 	}
 	platform.wakeTime = platform.refreshTime
+	isInShadow := s.model.IsInShadow(platformIndex*cellCount, elapsed)
+	// These hold for a run of cells with equal limits. forecastTime is 0 until one of them needs it.
+	var modelLimits scenario.Limits
+	var forecastTime time.Duration
 	for cellIndex := platformIndex * cellCount; cellIndex < (platformIndex+1)*cellCount; cellIndex++ {
 		cell := &s.cells[cellIndex]
-		isInShadow := s.model.IsInShadow(cellIndex, elapsed)
+		if cellIndex%cellCount == 0 || !s.model.HaveEqualLimits(cellIndex, cellIndex-1) {
+			modelLimits, forecastTime = s.model.GetLimits(cellIndex, elapsed), 0
+			platform.wakeTime = min(platform.wakeTime, s.getNextSampleTime(cellIndex, elapsed))
+		}
 		if isRefreshDue || cell.forecastTime <= elapsed || isInShadow != cell.isInShadow {
-			cell.isInShadow, cell.forecastTime = isInShadow, s.model.GetNextPublicationTime(cellIndex, elapsed)
+			if forecastTime == 0 {
+				forecastTime = s.model.GetNextPublicationTime(cellIndex, elapsed)
+			}
+			cell.isInShadow, cell.forecastTime = isInShadow, forecastTime
 			s.queuePublication(cellIndex, now)
 		}
-		if limits := cell.thermal.derate(s.model.GetLimits(cellIndex, elapsed)); limits != cell.limits {
+		if limits := cell.thermal.derate(modelLimits); limits != cell.limits {
+			s.expireDraw(cell, now)
 			cell.limits = limits
 			if cell.session != nil {
-				cell.session.queueReading(cellIndex)
+				cell.session.queueReading(cellIndex, now)
 			}
 			s.recordSample(cell, now)
 		}
 		platform.wakeTime = min(platform.wakeTime, cell.forecastTime)
-		if cellIndex%cellCount == 0 || !s.model.HaveEqualLimits(cellIndex, cellIndex-1) {
-			platform.wakeTime = min(platform.wakeTime, s.getNextSampleTime(cellIndex, elapsed))
-		}
 	}
 }
 

@@ -76,7 +76,7 @@ type testRig struct {
 	stop     func()
 }
 
-func listenLoopback(t *testing.T) net.Listener {
+func listenLoopback(t testing.TB) net.Listener {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -86,7 +86,7 @@ func listenLoopback(t *testing.T) net.Listener {
 	return listener
 }
 
-func startRig(t *testing.T, configure func(*Config)) *testRig {
+func startRig(t testing.TB, configure func(*Config)) *testRig {
 	rig := &testRig{fakeTelemetry: &fakeTelemetry{cells: map[string]*umbrav1.CellTelemetry{}, requests: map[string]*umbrav1.PublishTelemetryRequest{}}}
 	rig.config = Config{
 		Fleet: scenario.NewFleet(2, 2), DataDirectory: t.TempDir(), Telemetry: rig.fakeTelemetry, Logger: slog.New(slog.DiscardHandler),
@@ -99,7 +99,7 @@ func startRig(t *testing.T, configure func(*Config)) *testRig {
 	return rig
 }
 
-func (r *testRig) start(t *testing.T) {
+func (r *testRig) start(t testing.TB) {
 	apiListener, backplaneListener := listenLoopback(t), listenLoopback(t)
 	r.config.BackplaneAddress = backplaneListener.Addr().String()
 	simulator, err := New(r.config)
@@ -122,7 +122,7 @@ func (r *testRig) start(t *testing.T) {
 	t.Cleanup(r.stop)
 }
 
-func (r *testRig) injectLimit(t *testing.T, request *umbrav1.InjectLimitRequest) {
+func (r *testRig) injectLimit(t testing.TB, request *umbrav1.InjectLimitRequest) {
 	t.Helper()
 	_, err := r.control.InjectLimit(r.ctx, request)
 	require.NoError(t, err)
