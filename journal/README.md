@@ -84,6 +84,7 @@ that the code had when they were written. Packages are below `internal/`, except
 | The shard loop and its store | [shard-loop](shard-loop.md) | `shard` | Current |
 | Decisions a second on one shard | [shard-speed](shard-speed.md) | `shard` | Current |
 | Which of the heap's tuning pays | [heap-tuning](heap-tuning.md) | `server/gctune` | Current |
+| A reconciliation that costs what its transaction changes | [incremental-reconciliation](incremental-reconciliation.md) | `planner/preemption` | Current |
 | Prefetching, arenas and the serial loop | [serial-loop](serial-loop.md) | `shard` | Current |
 | Writing the store at 100,000 decisions a second | [store-writes](store-writes.md) | `store` | Current |
 | Indexes for filtered lists, and totals without reading jobs | [list-indexes](list-indexes.md) | `store`, `ledger` | Current |

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 
@@ -15,11 +16,14 @@ import (
 // leaseLayer sums the leases of a cell.
 type leaseLayer struct {
 	// budget has no limits. It is nil while the cell has neither a lease nor a lender.
-	budget             *timeline.Timeline
-	count, lenderCount int
-	footprint          timeline.Load
+	budget      *timeline.Timeline
+	lesseeIDs   IDSet
+	lenderCount int
+	footprint   timeline.Load
 	// evictionCount counts the other instances for which HasScheduledEviction holds.
 	evictionCount int
+	// unstableCount counts the revocable instances for which HasStableLease does not hold.
+	unstableCount int
 }
 
 // GetProfile returns the segments that the task's job follows on its cell: those of its lease or of its reservation.
@@ -35,15 +39,36 @@ func IsRevocable(task *ledgerpb.Task) bool {
 	return task.Lease != nil && IsStarted(task) && !IsEvicted(task) || HasScheduledEviction(task)
 }
 
+// HasStableLease reports whether the task, a revocable instance, keeps its lease and its footprint unchanged for as long as they fit its cell.
+// It has no eviction to cancel, needs no notice of an end, and has a profile that its quota allows and, if it borrows, that covers its work.
+func HasStableLease(task *ledgerpb.Task) bool {
+	lease := task.Lease
+	if lease == nil || HasScheduledEviction(task) || task.Spec.ForbidSuspension || SavesOnStopSignal(task) {
+		return false
+	}
+	if count := len(lease.Segments); count > 0 && lease.Segments[count-1].End > lease.ExpiresAt {
+		return false
+	}
+	return !lease.IsBorrowed || HasJobExited(task) || EstimateWorkDone(task, timeline.Forever) >= ComputeTotalWork(task)
+}
+
+// HasUnstableInstances reports whether the cell has a revocable instance for which HasStableLease does not hold.
+func (c *Cell) HasUnstableInstances() bool { return c.leases.unstableCount > 0 }
+
+// Lessees yields, in order of id, the revocable instances of the cell that have a lease.
+func (c *Cell) Lessees() iter.Seq[*ledgerpb.Task] {
+	return readRecords(c.leases.lesseeIDs, c.state.Task)
+}
+
 // HasLeases reports whether an instance on the cell has a lease.
-func (c *Cell) HasLeases() bool { return c.leases.count > 0 }
+func (c *Cell) HasLeases() bool { return len(c.leases.lesseeIDs) > 0 }
 
 // HasRevocableInstances reports whether IsRevocable holds for a task of the cell.
-func (c *Cell) HasRevocableInstances() bool { return c.leases.count+c.leases.evictionCount > 0 }
+func (c *Cell) HasRevocableInstances() bool { return c.HasLeases() || c.leases.evictionCount > 0 }
 
 // GetAdmissibleFootprint returns the footprint that a reservation can take at present: the vacant and the leased one.
 func (c *Cell) GetAdmissibleFootprint() timeline.Load {
-	if c.leases.count == 0 {
+	if !c.HasLeases() {
 		return c.GetVacancy()
 	}
 	leased := c.leases.footprint
@@ -78,37 +103,68 @@ func (l *leaseLayer) listGrants(now int64) iter.Seq[timeline.Grant] {
 	}
 }
 
+// CopyLeaseLayer sets layer to the sum of the cell's leases from now on, less what is lent to them.
+func (c *Cell) CopyLeaseLayer(layer *timeline.Timeline, now int64) {
+	layer.CopyFrom(c.leases.getBudget(), now)
+}
+
+// emptyBudget is only read.
+var emptyBudget = timeline.New()
+
+func (l *leaseLayer) getBudget() *timeline.Timeline { return cmp.Or(l.budget, &emptyBudget) }
+
+func isLessee(task *ledgerpb.Task, cellName string) bool {
+	return task.Lease != nil && task.Cell == cellName && IsRevocable(task)
+}
+
+// AddToLeaseLayer adds to layer what task, an instance on the named cell or moving to it, has in the lease layer of that cell, multiplied by sign.
+func AddToLeaseLayer(layer *timeline.Timeline, task *ledgerpb.Task, cellName string, sign int64) {
+	if isLessee(task, cellName) {
+		layer.Add(0, timeline.Forever, GetInstanceFootprint(task.Spec).Times(sign))
+	} else if !IsLending(task) {
+		return
+	}
+	AddLeasedLoad(layer, task, cellName, sign)
+}
+
 // countTask adds task, an instance on the layer's cell or moving to it, multiplied by sign, which is 1 or -1.
 func (l *leaseLayer) countTask(task *ledgerpb.Task, cellName string, sign int64) {
-	isRevocable := task.Cell == cellName && IsRevocable(task)
-	isLessee := isRevocable && task.Lease != nil
-	if isRevocable && !isLessee {
-		l.evictionCount += int(sign)
+	if task.Cell == cellName && IsRevocable(task) {
+		if !HasStableLease(task) {
+			l.unstableCount += int(sign)
+		}
+		if task.Lease == nil {
+			l.evictionCount += int(sign)
+		}
 	}
-	if !isLessee && !IsLending(task) {
+	if IsLending(task) {
+		l.lenderCount += int(sign)
+	}
+	if isLessee(task, cellName) {
+		l.footprint = l.footprint.Plus(GetInstanceFootprint(task.Spec).Times(sign))
+		if sign > 0 {
+			l.lesseeIDs.Add(task.Id)
+		} else {
+			l.lesseeIDs.Remove(task.Id)
+		}
+	}
+	if len(l.lesseeIDs)+l.lenderCount == 0 {
+		l.budget = nil
 		return
 	}
 	if l.budget == nil {
 		budget := timeline.New()
 		l.budget = &budget
 	}
-	AddLeasedLoad(l.budget, task, cellName, sign)
-	if IsLending(task) {
-		l.lenderCount += int(sign)
-	}
-	if isLessee {
-		footprint := GetInstanceFootprint(task.Spec).Times(sign)
-		l.count, l.footprint = l.count+int(sign), l.footprint.Plus(footprint)
-		l.budget.Add(0, timeline.Forever, footprint)
-	}
-	if l.count+l.lenderCount == 0 {
-		l.budget = nil
-	}
+	AddToLeaseLayer(l.budget, task, cellName, sign)
 }
 
 // checkLeases returns an error if the cell's leases need more than its reservations leave free or lend.
 func (c *Cell) checkLeases(now int64) error {
-	if c.leases.count == 0 {
+	if !c.HasLeases() {
+		return nil
+	}
+	if fitsDraw, _ := c.Timeline.CheckLayer(c.leases.budget, now); fitsDraw {
 		return nil
 	}
 	for grant := range c.leases.listGrants(now) {

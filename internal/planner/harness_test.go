@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"flag"
 	"fmt"
 	"strings"
 	"testing"
@@ -9,7 +10,14 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 )
+
+func TestMain(m *testing.M) {
+	flag.Parse()
+	preemption.VerifiesShortcuts = flag.Lookup("test.bench").Value.String() == ""
+	m.Run()
+}
 
 const (
 	watt   = 1_000

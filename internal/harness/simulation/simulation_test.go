@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 )
 
 var (
@@ -29,6 +30,7 @@ var (
 func TestMain(m *testing.M) {
 	// A run keeps a few megabytes alive, so the default would collect almost continuously.
 	debug.SetGCPercent(2000)
+	preemption.VerifiesShortcuts = true
 	m.Run()
 }
 

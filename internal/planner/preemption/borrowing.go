@@ -40,21 +40,21 @@ func ComputeSlack(now int64, task *ledgerpb.Task) int64 {
 	return task.Spec.Deadline - now - lifecycle.ComputeRemainingWork(now, task)/task.Spec.Power
 }
 
+// rankedBorrower is the index of an occupant with its slack.
 type rankedBorrower struct {
-	occupant *occupant
-	slack    int64
+	index int
+	slack int64
 }
 
-// listBorrowersBySlack returns the borrowing occupants in ascending order of slack.
+// listBorrowersBySlack returns the borrowing occupants in ascending order of slack, and then of index.
 func (r *reconciliation) listBorrowersBySlack() []rankedBorrower {
-	borrowers := make([]rankedBorrower, 0, len(r.occupants))
 	for index := range r.occupants {
-		if o := &r.occupants[index]; ledger.IsBorrowing(o.task) {
-			borrowers = append(borrowers, rankedBorrower{o, ComputeSlack(r.now, o.task)})
+		if task := r.occupants[index].task; ledger.IsBorrowing(task) {
+			r.borrowers = append(r.borrowers, rankedBorrower{index, ComputeSlack(r.now, task)})
 		}
 	}
-	slices.SortStableFunc(borrowers, func(a, b rankedBorrower) int { return cmp.Compare(a.slack, b.slack) })
-	return borrowers
+	slices.SortFunc(r.borrowers, func(a, b rankedBorrower) int { return cmp.Or(cmp.Compare(a.slack, b.slack), a.index-b.index) })
+	return r.borrowers
 }
 
 // allotBorrowedPower sets the profile of a borrowing occupant: its present one if that still fits and covers its work, or else another, or none.

@@ -59,11 +59,11 @@ func AddPrecedingLeases(budget *timeline.Timeline, now int64, cell *ledger.Cell,
 }
 
 // allotFirmPower sets the profiles of the firm leases. Each first keeps what it has in state, and only then gets what it requests.
-func (r *reconciliation) allotFirmPower(state *ledger.State) {
+func (r *reconciliation) allotFirmPower() {
 	var lessees []*occupant
 	for index := range r.occupants {
 		if o := &r.occupants[index]; HasFirmLease(o.task) {
-			r.allotPower(o, ledger.GetProfile(state.Task(o.task.Id)))
+			r.allotPower(o, ledger.GetProfile(r.state.Task(o.task.Id)))
 			r.budget.AddProfile(o.profile)
 			lessees = append(lessees, o)
 		}
@@ -76,26 +76,59 @@ func (r *reconciliation) allotFirmPower(state *ledger.State) {
 	for _, o := range lessees {
 		r.budget.RemoveProfile(o.profile)
 		r.addLease(o)
+		ledger.AddLeasedLoad(&r.leases, o.task, r.cell.Name, -1)
 	}
 }
 
 // allotSparePower sets the profiles of the other leases, from the power that is still free or is lent.
+// Stable leases whose turns come first keep their profiles if they fit together. So it begins with all in the budget, and takes out the last ones.
 func (r *reconciliation) allotSparePower() {
-	for _, lender := range r.lenders {
-		ledger.AddLeasedLoad(&r.budget, lender, r.cell.Name, 1)
+	r.sum.CopySum(&r.budget, &r.leases, r.now)
+	r.budget, r.sum = r.sum, r.budget
+	turns := r.listTurns()
+	keptCount := 0
+	for keptCount < len(turns) && r.mayKeepLease(turns[keptCount]) {
+		keptCount++
 	}
+	for _, o := range turns[keptCount:] {
+		ledger.AddLeasedLoad(&r.budget, o.task, r.cell.Name, -1)
+	}
+	for step, isOvercommitted := r.budget.FindOvercommit(r.now); isOvercommitted && keptCount > 0; step, isOvercommitted = r.budget.FindOvercommit(step.Start) {
+		keptCount--
+		ledger.AddLeasedLoad(&r.budget, turns[keptCount].task, r.cell.Name, -1)
+	}
+	for index, o := range turns {
+		switch {
+		case index < keptCount:
+			o.isUnchanged = true
+		case ledger.IsBorrowing(o.task):
+			r.allotBorrowedPower(o)
+		default:
+			r.allotPower(o, o.task.Lease.Segments)
+			r.addLease(o)
+		}
+	}
+}
+
+// listTurns returns the leased occupants without a firm lease, in the order in which they get power.
+func (r *reconciliation) listTurns() []*occupant {
 	borrowers := r.listBorrowersBySlack()
 	for index := range r.occupants {
 		switch o := &r.occupants[index]; {
 		case ledger.IsBorrowing(o.task):
 			// Each borrower's turn goes to the one with the least slack, so the others are the ones to wait.
-			r.allotBorrowedPower(borrowers[0].occupant)
-			borrowers = borrowers[1:]
+			r.turns, borrowers = append(r.turns, &r.occupants[borrowers[0].index]), borrowers[1:]
 		case o.task.Lease != nil && !HasFirmLease(o.task):
-			r.allotPower(o, o.task.Lease.Segments)
-			r.addLease(o)
+			r.turns = append(r.turns, o)
 		}
 	}
+	return r.turns
+}
+
+// mayKeepLease reports whether the occupant keeps its record, provided that its profile fits.
+func (r *reconciliation) mayKeepLease(o *occupant) bool {
+	isStable := !r.mayChangeFootprints || o.releaseAt == timeline.Forever && ledger.HasStableLease(o.task)
+	return isStable && !r.isRevisedOverrun(o.task) && !r.isExhaustive
 }
 
 // allotPower sets the profile of a leased occupant: one run from now on, with at most the power of segments.

@@ -3,6 +3,7 @@ package preemption
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -11,24 +12,44 @@ import (
 )
 
 // reconciliation is a cell as a transaction leaves it.
+//
+// It costs what the transaction changes. The cell's timelines are sums, so they show without any task's record whether every
+// revocable instance still fits. Only if not, or if one is unstable, does the reconciliation list and allot the occupants.
 type reconciliation struct {
-	now  int64
-	cell *ledger.Cell
+	now         int64
+	state       *ledger.State
+	cell        *ledger.Cell
+	transaction *ledgerpb.Transaction
+	// revisedIDs holds the tasks of transaction.
+	revisedIDs ledger.IDSet
 	// budget has the limits and the reservations, and then what each occupant keeps.
 	budget timeline.Timeline
-	// vacancy is likewise for the present footprint. arrivals are the tasks that newly occupy some.
+	// leases is the lease layer, in which each lease has what it requests. sum is a buffer.
+	leases, sum timeline.Timeline
+	// Unless mayChangeFootprints, every occupant has a stable lease and keeps its footprint. Unless mayChangePower, it also keeps its profile.
+	mayChangeFootprints, mayChangePower bool
+	// isExhaustive disables every shortcut.
+	isExhaustive bool
+	// vacancy is like budget for the present footprint. arrivals are the tasks that newly occupy some.
 	vacancy  timeline.Load
 	arrivals []claimant
 	// windows are the advance reservations on the cell, in order of start.
-	windows   []claimant
-	occupants []occupant
+	windows []claimant
+	// occupants is in the order of CompareOccupants. rankedTasks, turns and borrowers are buffers for sorting them.
+	occupants   []occupant
+	rankedTasks []rankedTask
+	turns       []*occupant
+	borrowers   []rankedBorrower
+	// keptFootprint is that of the occupants that stay indefinitely, while budget lacks it.
+	keptFootprint timeline.Load
 	// indefiniteFootprint is that of the other instances whose reservation does not cover their work.
 	indefiniteFootprint timeline.Load
-	// lenders are the tasks whose reservation has power that they do not need.
-	lenders []*ledgerpb.Task
 	// devices has the instances without a lease, and then the leases that stay.
 	devices ledger.DeviceTable
 }
+
+// reconciliationPool holds released reconciliations for their buffers.
+var reconciliationPool = sync.Pool{New: func() any { return new(reconciliation) }}
 
 // claimant is a task that needs footprint from start on.
 type claimant struct {
@@ -46,6 +67,8 @@ type occupant struct {
 	// profile is that of its lease. If that is less than it asks for, powerClaim is why.
 	profile    []timeline.Grant
 	powerClaim Claim
+	// isUnchanged is set, in place of profile, if the occupant keeps its record.
+	isUnchanged bool
 }
 
 // Planner is what ReconcileCell needs of the planner.
@@ -62,7 +85,13 @@ func ReconcileCell(state *ledger.State, planner Planner, cell *ledger.Cell, tran
 	now := transaction.Time
 	isRevocableHere := func(task *ledgerpb.Task) bool { return ledger.IsRevocable(task) && task.Cell == cell.Name }
 	if cell.HasRevocableInstances() || slices.ContainsFunc(transaction.Tasks, isRevocableHere) {
-		for _, o := range reserveSaves(state, planner, cell, transaction).occupants {
+		r := reserveSaves(state, planner, cell, transaction)
+		defer r.release()
+		for index := range r.occupants {
+			o := &r.occupants[index]
+			if o.isUnchanged {
+				continue
+			}
 			if slices.Contains(transaction.Tasks, o.task) {
 				o.reviseTask(now, state.Task(o.task.Id), o.task)
 			} else if task := lifecycle.CopyTask(o.task); o.reviseTask(now, o.task, task) {
@@ -75,7 +104,13 @@ func ReconcileCell(state *ledger.State, planner Planner, cell *ledger.Cell, tran
 
 // ListLeaseVictims returns the leased instances of cell that transaction would fence or signal. It changes nothing.
 func ListLeaseVictims(state *ledger.State, cell *ledger.Cell, transaction *ledgerpb.Transaction) (victims []Victim) {
-	for _, o := range allotCell(state, cell, transaction).occupants {
+	r := newReconciliation(state, cell, transaction)
+	defer r.release()
+	if !r.mayChangeFootprints {
+		return nil
+	}
+	r.allotResources()
+	for _, o := range r.occupants {
 		fenceTime := o.releaseAt
 		if o.task.Spec.ForbidSuspension {
 			fenceTime = min(fenceTime, getEnd(o.profile))
@@ -93,84 +128,187 @@ func ListLeaseVictims(state *ledger.State, cell *ledger.Cell, transaction *ledge
 
 // FindFootprintEnd returns until when task, a new record with a lease on cell, would keep its footprint there. It changes nothing.
 func FindFootprintEnd(state *ledger.State, cell *ledger.Cell, now int64, task *ledgerpb.Task) int64 {
-	occupants := allotFootprints(state, cell, &ledgerpb.Transaction{Time: now, Tasks: []*ledgerpb.Task{task}}).occupants
-	return occupants[slices.IndexFunc(occupants, func(o occupant) bool { return o.task == task })].releaseAt
+	r := newReconciliation(state, cell, &ledgerpb.Transaction{Time: now, Tasks: []*ledgerpb.Task{task}})
+	defer r.release()
+	if !r.mayChangeFootprints {
+		return timeline.Forever
+	}
+	r.allotFootprints()
+	return r.occupants[slices.IndexFunc(r.occupants, func(o occupant) bool { return o.task == task })].releaseAt
 }
 
-// allotCell returns cell after transaction. Each occupant gets what the reservations and the occupants before it leave.
+// allotCell returns cell after transaction, with its resources allotted.
 func allotCell(state *ledger.State, cell *ledger.Cell, transaction *ledgerpb.Transaction) *reconciliation {
-	r := allotFootprints(state, cell, transaction)
-	r.allotFirmPower(state)
-	r.allotSparePower()
+	r := newReconciliation(state, cell, transaction)
+	r.allotResources()
 	return r
 }
 
-// allotFootprints is allotCell without the power of the leases.
-func allotFootprints(state *ledger.State, cell *ledger.Cell, transaction *ledgerpb.Transaction) *reconciliation {
-	r := newReconciliation(state, cell, transaction)
+// allotResources gives each occupant what the reservations and the occupants before it leave. It lists none if none can change.
+func (r *reconciliation) allotResources() {
+	switch {
+	case r.mayChangeFootprints:
+		r.allotFootprints()
+		r.allotFirmPower()
+		r.allotSparePower()
+	case r.mayChangePower:
+		r.listLessees()
+		r.allotSparePower()
+	}
+}
+
+// allotFootprints lists the occupants, and sets until when each keeps its footprint.
+func (r *reconciliation) allotFootprints() {
+	r.listTasks()
 	for index := range r.occupants {
 		r.allotFootprint(&r.occupants[index])
 	}
+	r.budget.Add(r.now, timeline.Forever, r.keptFootprint)
+	r.leases.Remove(r.now, timeline.Forever, r.leases.At(r.now).Reserved.GetFootprint())
+}
+
+// newReconciliation returns cell after transaction, without its occupants.
+func newReconciliation(state *ledger.State, cell *ledger.Cell, transaction *ledgerpb.Transaction) *reconciliation {
+	if VerifiesShortcuts {
+		verifyShortcuts(state, cell, transaction)
+	}
+	r := reconciliationPool.Get().(*reconciliation)
+	r.reset(state, cell, transaction)
 	return r
 }
 
-// newReconciliation returns cell after transaction, with nothing allotted to its occupants.
-func newReconciliation(state *ledger.State, cell *ledger.Cell, transaction *ledgerpb.Transaction) *reconciliation {
-	r := &reconciliation{now: transaction.Time, cell: cell, vacancy: cell.GetVacancy(), devices: make(ledger.DeviceTable, cell.Record.Agent.GetDevices().GetCount())}
+// release ends the use of r, whose buffers then serve another reconciliation.
+func (r *reconciliation) release() { reconciliationPool.Put(r) }
+
+// reset makes r the result of newReconciliation, and reuses its storage.
+func (r *reconciliation) reset(state *ledger.State, cell *ledger.Cell, transaction *ledgerpb.Transaction) {
+	*r = reconciliation{
+		now: transaction.Time, state: state, cell: cell, transaction: transaction, vacancy: cell.GetVacancy(), mayChangeFootprints: cell.HasUnstableInstances(),
+		revisedIDs: r.revisedIDs[:0], budget: r.budget, leases: r.leases, sum: r.sum, arrivals: r.arrivals[:0], windows: r.windows[:0],
+		occupants: r.occupants[:0], rankedTasks: r.rankedTasks[:0], turns: r.turns[:0], borrowers: r.borrowers[:0],
+	}
 	r.budget.CopyFrom(&cell.Timeline, r.now)
+	cell.CopyLeaseLayer(&r.leases, r.now)
 	for _, record := range transaction.Cells {
 		if record.Name == cell.Name {
 			r.budget.SetLimits(ledger.ComputeCustomerLimits(record))
 		}
 	}
-	var revisedIDs ledger.IDSet
 	for _, task := range transaction.Tasks {
-		revisedIDs.Add(task.Id)
-		r.replaceTask(state, state.Task(task.Id), task)
+		r.revisedIDs.Add(task.Id)
+		r.replaceTask(state.Task(task.Id), task)
 	}
-	for task := range cell.Tasks() {
-		if !revisedIDs.Contains(task.Id) {
+	fitsDraw, fitsFootprint := r.budget.CheckLayer(&r.leases, r.now)
+	isVacancyShort := len(r.arrivals) > 0 && r.vacancy.Min(timeline.Load{}) != timeline.Load{}
+	r.mayChangeFootprints = r.mayChangeFootprints || !fitsFootprint || isVacancyShort
+	r.mayChangePower = r.mayChangePower || !fitsDraw
+}
+
+// listTasks lists the windows and the occupants, and takes the occupants' footprints out of the budget and the vacancy.
+func (r *reconciliation) listTasks() {
+	r.devices = make(ledger.DeviceTable, r.cell.Record.Agent.GetDevices().GetCount())
+	for _, task := range r.transaction.Tasks {
+		if !ledger.IsFinished(task) {
 			r.addTask(task)
 		}
 	}
-	for task := range cell.StorageReservations() {
-		if task.Cell != cell.Name && !revisedIDs.Contains(task.Id) {
+	for task := range r.cell.Tasks() {
+		if !r.revisedIDs.Contains(task.Id) {
+			r.addTask(task)
+		}
+	}
+	for task := range r.cell.StorageReservations() {
+		if task.Cell != r.cell.Name && !r.revisedIDs.Contains(task.Id) {
 			r.addTask(task)
 		}
 	}
 	slices.SortFunc(r.windows, func(a, b claimant) int {
 		return cmp.Or(cmp.Compare(a.start, b.start), cmp.Compare(a.task.Id, b.task.Id))
 	})
-	slices.SortFunc(r.occupants, func(a, b occupant) int { return CompareOccupants(a.task, b.task) })
-	return r
+	r.sortOccupants()
+}
+
+// listLessees lists the occupants, if all keep their footprint.
+func (r *reconciliation) listLessees() {
+	for _, task := range r.transaction.Tasks {
+		if r.isOccupant(task) {
+			r.rankedTasks = append(r.rankedTasks, rankTask(task))
+		}
+	}
+	for task := range r.cell.Lessees() {
+		if !r.revisedIDs.Contains(task.Id) {
+			r.rankedTasks = append(r.rankedTasks, rankTask(task))
+		}
+	}
+	r.sortOccupants()
+}
+
+// sortOccupants turns rankedTasks into occupants that keep their footprint.
+func (r *reconciliation) sortOccupants() {
+	slices.SortFunc(r.rankedTasks, compareRankedTasks)
+	for _, ranked := range r.rankedTasks {
+		r.occupants = append(r.occupants, occupant{task: ranked.task, releaseAt: timeline.Forever})
+	}
+}
+
+// rankedTask is a revocable instance with its sort key.
+type rankedTask struct {
+	task *ledgerpb.Task
+	// class is lower for a higher rank, and then for an instance that is not yet leaving.
+	class, grantedAt int64
+}
+
+func rankTask(task *ledgerpb.Task) rankedTask {
+	isLeaving := task.Move != nil || ledger.HasScheduledEviction(task)
+	return rankedTask{task, int64(lifecycle.CompareBools(isLeaving, false)) - 2*int64(ledger.GetRank(task)), task.Lease.GetGrantedAt()}
+}
+
+func compareRankedTasks(a, b rankedTask) int {
+	switch {
+	case a.class != b.class:
+		return cmp.Compare(a.class, b.class)
+	case a.grantedAt != b.grantedAt:
+		return cmp.Compare(a.grantedAt, b.grantedAt)
+	}
+	return cmp.Compare(a.task.Id, b.task.Id)
 }
 
 // CompareOccupants orders revocable instances by precedence: the higher rank, then one that is not yet leaving, then the earlier lease.
-func CompareOccupants(a, b *ledgerpb.Task) int {
-	isLeaving := func(task *ledgerpb.Task) bool { return task.Move != nil || ledger.HasScheduledEviction(task) }
-	return cmp.Or(cmp.Compare(ledger.GetRank(b), ledger.GetRank(a)), lifecycle.CompareBools(isLeaving(a), isLeaving(b)),
-		cmp.Compare(a.Lease.GetGrantedAt(), b.Lease.GetGrantedAt()), cmp.Compare(a.Id, b.Id))
-}
+func CompareOccupants(a, b *ledgerpb.Task) int { return compareRankedTasks(rankTask(a), rankTask(b)) }
 
-// replaceTask applies the replacement of old, which may be nil, by task to the budget and the vacancy.
-func (r *reconciliation) replaceTask(state *ledger.State, old, task *ledgerpb.Task) {
+// replaceTask applies the replacement of old, which may be nil, by task to the budget, the leases and the vacancy.
+func (r *reconciliation) replaceTask(old, task *ledgerpb.Task) {
 	var gain timeline.Load
 	if old != nil {
 		gain = r.countTask(old, -1)
 	}
 	if !ledger.IsFinished(task) {
 		gain = gain.Plus(r.countTask(task, 1))
-		r.addTask(task)
+	}
+	if r.isOccupant(task) {
+		r.mayChangeFootprints = r.mayChangeFootprints || !ledger.HasStableLease(task)
+		r.mayChangePower = r.mayChangePower || r.isRevisedOverrun(task)
 	}
 	if r.isPresent(task) && !r.isPresent(old) {
 		arrival := claimant{task, r.now, ledger.GetOccupation(task, r.cell.Name).Load}
-		if ledger.NeedsObject(task.Spec) && ledger.FindReplica(state.Object(task.Id), r.cell.Name) == nil {
+		if ledger.NeedsObject(task.Spec) && ledger.FindReplica(r.state.Object(task.Id), r.cell.Name) == nil {
 			arrival.footprint.Add(timeline.Storage, ledger.ComputeReservedBytes(task.Spec))
 			gain.Add(timeline.Storage, ledger.ComputeReservedBytes(task.Spec))
 		}
 		r.arrivals = append(r.arrivals, arrival)
+		// No sum shows whether a particular device has room.
+		r.mayChangeFootprints = r.mayChangeFootprints || task.Spec.Resources != nil
 	}
 	r.vacancy = r.vacancy.Minus(gain)
+}
+
+func (r *reconciliation) isOccupant(task *ledgerpb.Task) bool {
+	return ledger.IsRevocable(task) && task.Cell == r.cell.Name
+}
+
+// isRevisedOverrun reports whether task, an occupant, is in the transaction and does not borrow. Its lease is then only a request.
+func (r *reconciliation) isRevisedOverrun(task *ledgerpb.Task) bool {
+	return !ledger.IsBorrowing(task) && r.revisedIDs.Contains(task.Id)
 }
 
 // isPresent reports whether task, which may be nil, has an instance on the cell or moves to it.
@@ -178,11 +316,12 @@ func (r *reconciliation) isPresent(task *ledgerpb.Task) bool {
 	return ledger.IsStarted(task) && (task.Cell == r.cell.Name || task.Move.GetTarget() == r.cell.Name)
 }
 
-// countTask adds the task's reservations to the budget, and returns its part of the present footprint, both multiplied by sign.
+// countTask adds the task's reservations to the budget and its lease to the leases, and returns its part of the present footprint, both multiplied by sign.
 func (r *reconciliation) countTask(task *ledgerpb.Task, sign int64) timeline.Load {
 	name := r.cell.Name
 	ledger.AddReservations(&r.budget, task, name, sign)
 	if r.isPresent(task) {
+		ledger.AddToLeaseLayer(&r.leases, task, name, sign)
 		return ledger.GetPresentFootprint(task, name).Times(sign)
 	}
 	if ledger.HasAdvanceReservation(task) && slices.Contains(task.StorageCells, name) {
@@ -201,13 +340,10 @@ func (r *reconciliation) addTask(task *ledgerpb.Task) {
 	if task.Spec.Resources != nil && (task.Lease == nil || task.Cell != name) {
 		r.devices.AddTask(task, ledger.GetDeviceMask(task, name))
 	}
-	if ledger.IsLending(task) && r.isPresent(task) && (task.Lease == nil || task.Cell != name) {
-		r.lenders = append(r.lenders, task)
-	}
-	if ledger.IsRevocable(task) && task.Cell == name {
+	if r.isOccupant(task) {
 		r.budget.RemoveGrant(ledger.GetOccupation(task, name))
 		r.vacancy = r.vacancy.Plus(ledger.GetInstanceFootprint(task.Spec))
-		r.occupants = append(r.occupants, occupant{task: task})
+		r.rankedTasks = append(r.rankedTasks, rankTask(task))
 	} else if task.Cell == name && ledger.IsStarted(task) && lifecycle.ComputeUncoveredWork(task) > 0 {
 		r.indefiniteFootprint = r.indefiniteFootprint.Plus(ledger.GetExclusiveFootprint(ledger.GetOccupation(task, name).Load))
 	}
@@ -240,13 +376,13 @@ func (r *reconciliation) allotFootprint(o *occupant) {
 	task, footprint := o.task, ledger.GetInstanceFootprint(o.task.Spec)
 	for _, arrival := range r.arrivals {
 		if shortfall := arrival.findShortfall(footprint, r.vacancy); shortfall.IsFound() && task.Lease != nil {
-			o.footprintClaim = newClaim(CausePreemption, arrival.task.Id, shortfall)
+			o.releaseAt, o.footprintClaim = 0, newClaim(CausePreemption, arrival.task.Id, shortfall)
 			return
 		}
 	}
 	if task.Lease != nil && task.Spec.Resources != nil {
 		if claim, isClaimed := r.findDeviceClaim(task); isClaimed {
-			o.footprintClaim = claim
+			o.releaseAt, o.footprintClaim = 0, claim
 			return
 		}
 	}
@@ -256,7 +392,11 @@ func (r *reconciliation) allotFootprint(o *occupant) {
 		o.releaseAt, o.footprintClaim = task.Eviction.ReleaseAt, GetClaim(task)
 	}
 	r.vacancy = r.vacancy.Minus(footprint)
-	r.budget.Add(r.now, o.releaseAt, footprint)
+	if o.releaseAt == timeline.Forever {
+		r.keptFootprint = r.keptFootprint.Plus(footprint)
+	} else {
+		r.budget.Add(r.now, o.releaseAt, footprint)
+	}
 	if task.Lease == nil && task.Move == nil && lifecycle.ComputeUncoveredWork(task) == 0 && lifecycle.GetReservationEnd(task) <= o.releaseAt {
 		o.releaseAt = timeline.Forever // The job is planned to exit in time, so it would get no signal. The window awaits it like any predecessor.
 	}
@@ -270,7 +410,7 @@ func (r *reconciliation) findWindowClaim(task *ledgerpb.Task, footprint timeline
 			break
 		}
 		mayEvict = mayEvict || window.task.Id == task.Eviction.BeneficiaryId || ledger.GetRank(window.task) > ledger.GetRank(task)
-		shortfall := window.findShortfall(footprint, r.budget.At(max(r.now, window.start)).Free())
+		shortfall := window.findShortfall(footprint, r.budget.At(max(r.now, window.start)).Free().Minus(r.keptFootprint))
 		// Without the occupant, the window would still wait for a job that has outlasted its reservation.
 		isFutile := shortfall.Available < 0 && !ledger.HasScheduledEviction(task)
 		if mayEvict && shortfall.IsFound() && !isFutile {

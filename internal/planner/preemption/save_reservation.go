@@ -19,8 +19,11 @@ type shortSave struct {
 	footprint, power timeline.Grant
 }
 
-// listShortSaves returns the saves for which the allotment leaves less than they need, if it differs in that from state.
-func (r *reconciliation) listShortSaves(state *ledger.State, link Link) (saves []shortSave) {
+// listShortSaves returns the saves for which the allotment leaves less than they need, if it differs in that from the state.
+func (r *reconciliation) listShortSaves(link Link) (saves []shortSave) {
+	if !r.mayChangeFootprints {
+		return nil
+	}
 	var stateBytes int64
 	for _, o := range r.occupants {
 		if o.releaseAt != timeline.Forever && o.task.Spec.Exec != nil {
@@ -29,13 +32,13 @@ func (r *reconciliation) listShortSaves(state *ledger.State, link Link) (saves [
 	}
 	for index := range r.occupants {
 		o := &r.occupants[index]
-		task, old := o.task, state.Task(o.task.Id)
-		isNewInstance := old.GetEpoch() != task.Epoch || old.Lease == nil && task.Lease.GetIsInitial()
-		if o.footprintClaim == (Claim{}) && o.powerClaim == (Claim{}) || o.releaseAt == 0 || isNewInstance {
+		if o.footprintClaim == (Claim{}) && o.powerClaim == (Claim{}) || o.releaseAt == 0 {
 			continue
 		}
+		task, old := o.task, r.state.Task(o.task.Id)
+		isNewInstance := old.GetEpoch() != task.Epoch || old.Lease == nil && task.Lease.GetIsInitial()
 		start := FindSaveStart(r.now, task)
-		if start == timeline.Forever {
+		if isNewInstance || start == timeline.Forever {
 			continue
 		}
 		save := shortSave{occupant: o}
@@ -79,22 +82,24 @@ func sumMissingTime(saves []shortSave) (sum int64) {
 // If the reservations lack the slack for the whole saves, it tries half of their time, and so on.
 func reserveSaves(state *ledger.State, planner Planner, cell *ledger.Cell, transaction *ledgerpb.Transaction) *reconciliation {
 	r := allotCell(state, cell, transaction)
-	saves := r.listShortSaves(state, planner)
+	saves := r.listShortSaves(planner)
 	var duration int64
 	for _, save := range saves {
 		duration = max(duration, save.footprint.End-r.now, save.power.End-r.now)
 	}
 	for ; len(saves) > 0 && duration > lifecycle.StartLead; duration /= 2 {
-		budget := newReconciliation(state, cell, transaction).budget
+		unallotted := newReconciliation(state, cell, transaction)
+		unallotted.listTasks()
+		budget := &unallotted.budget
 		budget.AddProfile(r.listHeldGrants(saves, r.now+duration))
 		budget.Remove(r.now+duration, timeline.Forever, r.indefiniteFootprint) // A window that waits for such a job may still be shifted.
-		revisions := shiftReservations(planner.NewHost(cell), r.now, cell, &budget, transaction.Tasks)
+		revisions := shiftReservations(planner.NewHost(cell), r.now, cell, budget, transaction.Tasks)
 		if len(revisions) == 0 {
 			continue
 		}
 		unchanged := slices.DeleteFunc(slices.Clone(transaction.Tasks), func(task *ledgerpb.Task) bool { return findTask(revisions, task.Id) != nil })
 		trial := allotCell(state, cell, &ledgerpb.Transaction{Time: r.now, Cells: transaction.Cells, Tasks: append(unchanged, revisions...)})
-		if sumMissingTime(trial.listShortSaves(state, planner)) >= sumMissingTime(saves) {
+		if sumMissingTime(trial.listShortSaves(planner)) >= sumMissingTime(saves) {
 			continue
 		}
 		if task := saves[0].occupant.task; !slices.Contains(transaction.Tasks, task) {
