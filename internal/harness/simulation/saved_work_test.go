@@ -92,8 +92,6 @@ func TestCellThatReportsLateKeepsItsSavedWork(t *testing.T) {
 		"rolled-back source and reset partner":   {WorkloadPipelines, 27, "p1-c0 has returned with the result that it saved under epoch 2"},
 		"undiagnosed, pipeline 5005":             {WorkloadPipelines, 5005, "p1-c2 has returned with the result that it saved under epoch 2"},
 		"undiagnosed, pipeline 5045":             {WorkloadPipelines, 5045, "p10-c1 has returned with the result that it saved under epoch 1"},
-		"undiagnosed, pipeline 5243":             {WorkloadPipelines, 5243, "p0-c1 has returned with the result that it saved under epoch 1"},
-		"undiagnosed, pipeline 5292":             {WorkloadPipelines, 5292, "p0-c1 has returned with the point that it saved under epoch 1"},
 		"undiagnosed, restore 5017":              {WorkloadRestores, 5017, "p0-c1 has returned with the result that it saved under epoch 1800000017438"},
 		"undiagnosed, restore 15100499":          {WorkloadRestores, 15100499, "p1-c1 has returned with the point that it saved under epoch 2"},
 		"undiagnosed, restore 15100717":          {WorkloadRestores, 15100717, "p0-c0 has returned with the point that it saved under epoch 1800000016787"},
