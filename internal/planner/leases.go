@@ -43,7 +43,7 @@ func (p *Planner) reconcileTransaction(transaction *ledgerpb.Transaction) {
 		}
 	}
 	for _, cell := range cells {
-		preemption.ReconcileCell(p.state, p, cell, transaction)
+		p.reconciler.ReconcileCell(cell, transaction)
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 
 // A waiting task may borrow: it starts on a lease of the power that other jobs have and do not need. Reservations that become
 // free go to the borrowers first. So on a full cell every job begins as a borrower and ends as an owner, and no exit disturbs a lease.
-// A borrower is never a waiter: preemption.ReconcileCell keeps its lease covering, or ends it.
+// A borrower is never a waiter: the reconciliation of its cell keeps its lease covering, or ends it.
 
 // lendingProbeCount is how many cells a task asks for a lease. The cells offer what becomes spare later.
 const lendingProbeCount = 4
@@ -94,7 +94,7 @@ func (p *Planner) keepsFootprint(now int64, task *ledgerpb.Task, cell *cellEntry
 	borrower.Status, borrower.Phase, borrower.Cell, borrower.Eviction, borrower.StorageCells = ledgerpb.Status_STATUS_STARTED, ledger.PhaseActive, cell.name, nil, nil
 	borrower.Reservation = lifecycle.ToSegments(profile)
 	convertToLease(now, borrower)
-	return preemption.FindFootprintEnd(p.state, cell.Cell, now, borrower) >= getEnd(profile)
+	return p.reconciler.FindFootprintEnd(cell.Cell, now, borrower) >= getEnd(profile)
 }
 
 // nominateLease proposes a lease for a pending task that no cell can reserve for now. Its cell is nil if there is none.

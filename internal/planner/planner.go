@@ -46,6 +46,7 @@ type Planner struct {
 	stages        stageIndex
 	state         *ledger.State
 	committer     *commit.Committer
+	reconciler    *preemption.Reconciler
 	replicas      *replication.Manager
 	liveness      *liveness.Monitor
 	migrations    *migration.Manager
@@ -95,6 +96,7 @@ type scratch struct {
 func New(state *ledger.State) *Planner {
 	p := &Planner{state: state, fleet: newFleet(), backlog: newBacklog()}
 	p.committer = commit.NewCommitter(state, p.completeTransaction, p.Observe)
+	p.reconciler = preemption.NewReconciler(state, p)
 	p.replicas = replication.NewManager(state, p.committer, p)
 	p.liveness = liveness.NewMonitor(state, p.committer, p, p.replicas)
 	p.migrations = migration.NewManager(state, p.committer, p, p.replicas)

@@ -57,7 +57,7 @@ func (p *Planner) listVictims(now int64, task *ledgerpb.Task, cell *ledger.Cell,
 		}
 	}
 	if cell.HasLeases() {
-		victims = append(victims, preemption.ListLeaseVictims(p.state, cell, transaction)...)
+		victims = append(victims, p.reconciler.ListLeaseVictims(cell, transaction)...)
 	}
 	return victims
 }

@@ -4,7 +4,7 @@
 // limit or an incoming task causes. ReconcileCell then completes every transaction that changes the cell: it gives the
 // leases what the reservations leave, and sets when each evicted instance saves its state and when it is released.
 //
-// The package keeps no state. Cells can be planned concurrently, each with its own Plan and Host.
+// The package keeps no state but buffers. Cells can be planned concurrently, each with its own Plan and Host.
 package preemption
 
 import (

@@ -3,7 +3,6 @@ package preemption
 import (
 	"cmp"
 	"slices"
-	"sync"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -48,9 +47,6 @@ type reconciliation struct {
 	devices ledger.DeviceTable
 }
 
-// reconciliationPool holds released reconciliations for their buffers.
-var reconciliationPool = sync.Pool{New: func() any { return new(reconciliation) }}
-
 // claimant is a task that needs footprint from start on.
 type claimant struct {
 	task      *ledgerpb.Task
@@ -71,41 +67,68 @@ type occupant struct {
 	isUnchanged bool
 }
 
-// Planner is what ReconcileCell needs of the planner.
+// Planner is what a Reconciler needs of the planner.
 type Planner interface {
 	Link
 	// NewHost returns the Host of a plan for cell.
 	NewHost(cell *ledger.Cell) Host
 }
 
+// Reconciler reconciles the cells of one ledger. It keeps only buffers, and is not safe for concurrent use.
+type Reconciler struct {
+	state   *ledger.State
+	planner Planner
+	// released holds the reconciliations that are no longer in use.
+	released []*reconciliation
+}
+
+// NewReconciler returns a reconciler for the cells of state.
+func NewReconciler(state *ledger.State, planner Planner) *Reconciler {
+	return &Reconciler{state: state, planner: planner}
+}
+
+// acquireBuffers returns a reconciliation that must be reset.
+func (c *Reconciler) acquireBuffers() *reconciliation {
+	count := len(c.released)
+	if count == 0 {
+		return &reconciliation{}
+	}
+	r := c.released[count-1]
+	c.released = c.released[:count-1]
+	return r
+}
+
+// releaseBuffers ends the use of r.
+func (c *Reconciler) releaseBuffers(r *reconciliation) { c.released = append(c.released, r) }
+
 // ReconcileCell completes a transaction that changes the limits or the tasks of cell. It shortens the leases to
 // what the reservations leave, evicts the revocable instances whose footprint a reservation needs, cancels the
 // evictions that nothing needs any more, and sets the times of the others, for whose saves it may postpone reservations. It adds the tasks that it changes.
-func ReconcileCell(state *ledger.State, planner Planner, cell *ledger.Cell, transaction *ledgerpb.Transaction) {
+func (c *Reconciler) ReconcileCell(cell *ledger.Cell, transaction *ledgerpb.Transaction) {
 	now := transaction.Time
 	isRevocableHere := func(task *ledgerpb.Task) bool { return ledger.IsRevocable(task) && task.Cell == cell.Name }
 	if cell.HasRevocableInstances() || slices.ContainsFunc(transaction.Tasks, isRevocableHere) {
-		r := reserveSaves(state, planner, cell, transaction)
-		defer r.release()
+		r := c.reserveSaves(cell, transaction)
+		defer c.releaseBuffers(r)
 		for index := range r.occupants {
 			o := &r.occupants[index]
 			if o.isUnchanged {
 				continue
 			}
 			if slices.Contains(transaction.Tasks, o.task) {
-				o.reviseTask(now, state.Task(o.task.Id), o.task)
+				o.reviseTask(now, c.state.Task(o.task.Id), o.task)
 			} else if task := lifecycle.CopyTask(o.task); o.reviseTask(now, o.task, task) {
 				transaction.Tasks = append(transaction.Tasks, task)
 			}
 		}
 	}
-	scheduleEvictions(planner, now, cell, transaction.Tasks)
+	scheduleEvictions(c.planner, now, cell, transaction.Tasks)
 }
 
 // ListLeaseVictims returns the leased instances of cell that transaction would fence or signal. It changes nothing.
-func ListLeaseVictims(state *ledger.State, cell *ledger.Cell, transaction *ledgerpb.Transaction) (victims []Victim) {
-	r := newReconciliation(state, cell, transaction)
-	defer r.release()
+func (c *Reconciler) ListLeaseVictims(cell *ledger.Cell, transaction *ledgerpb.Transaction) (victims []Victim) {
+	r := c.newReconciliation(cell, transaction)
+	defer c.releaseBuffers(r)
 	if !r.mayChangeFootprints {
 		return nil
 	}
@@ -127,9 +150,9 @@ func ListLeaseVictims(state *ledger.State, cell *ledger.Cell, transaction *ledge
 }
 
 // FindFootprintEnd returns until when task, a new record with a lease on cell, would keep its footprint there. It changes nothing.
-func FindFootprintEnd(state *ledger.State, cell *ledger.Cell, now int64, task *ledgerpb.Task) int64 {
-	r := newReconciliation(state, cell, &ledgerpb.Transaction{Time: now, Tasks: []*ledgerpb.Task{task}})
-	defer r.release()
+func (c *Reconciler) FindFootprintEnd(cell *ledger.Cell, now int64, task *ledgerpb.Task) int64 {
+	r := c.newReconciliation(cell, &ledgerpb.Transaction{Time: now, Tasks: []*ledgerpb.Task{task}})
+	defer c.releaseBuffers(r)
 	if !r.mayChangeFootprints {
 		return timeline.Forever
 	}
@@ -138,8 +161,8 @@ func FindFootprintEnd(state *ledger.State, cell *ledger.Cell, now int64, task *l
 }
 
 // allotCell returns cell after transaction, with its resources allotted.
-func allotCell(state *ledger.State, cell *ledger.Cell, transaction *ledgerpb.Transaction) *reconciliation {
-	r := newReconciliation(state, cell, transaction)
+func (c *Reconciler) allotCell(cell *ledger.Cell, transaction *ledgerpb.Transaction) *reconciliation {
+	r := c.newReconciliation(cell, transaction)
 	r.allotResources()
 	return r
 }
@@ -168,17 +191,14 @@ func (r *reconciliation) allotFootprints() {
 }
 
 // newReconciliation returns cell after transaction, without its occupants.
-func newReconciliation(state *ledger.State, cell *ledger.Cell, transaction *ledgerpb.Transaction) *reconciliation {
+func (c *Reconciler) newReconciliation(cell *ledger.Cell, transaction *ledgerpb.Transaction) *reconciliation {
 	if VerifiesShortcuts {
-		verifyShortcuts(state, cell, transaction)
+		c.verifyShortcuts(cell, transaction)
 	}
-	r := reconciliationPool.Get().(*reconciliation)
-	r.reset(state, cell, transaction)
+	r := c.acquireBuffers()
+	r.reset(c.state, cell, transaction)
 	return r
 }
-
-// release ends the use of r, whose buffers then serve another reconciliation.
-func (r *reconciliation) release() { reconciliationPool.Put(r) }
 
 // reset makes r the result of newReconciliation, and reuses its storage.
 func (r *reconciliation) reset(state *ledger.State, cell *ledger.Cell, transaction *ledgerpb.Transaction) {

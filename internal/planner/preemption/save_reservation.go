@@ -80,26 +80,26 @@ func sumMissingTime(saves []shortSave) (sum int64) {
 
 // reserveSaves is allotCell, but first adds to transaction the postponements that lengthen a save which it would shorten.
 // If the reservations lack the slack for the whole saves, it tries half of their time, and so on.
-func reserveSaves(state *ledger.State, planner Planner, cell *ledger.Cell, transaction *ledgerpb.Transaction) *reconciliation {
-	r := allotCell(state, cell, transaction)
-	saves := r.listShortSaves(planner)
+func (c *Reconciler) reserveSaves(cell *ledger.Cell, transaction *ledgerpb.Transaction) *reconciliation {
+	r := c.allotCell(cell, transaction)
+	saves := r.listShortSaves(c.planner)
 	var duration int64
 	for _, save := range saves {
 		duration = max(duration, save.footprint.End-r.now, save.power.End-r.now)
 	}
 	for ; len(saves) > 0 && duration > lifecycle.StartLead; duration /= 2 {
-		unallotted := newReconciliation(state, cell, transaction)
+		unallotted := c.newReconciliation(cell, transaction)
 		unallotted.listTasks()
 		budget := &unallotted.budget
 		budget.AddProfile(r.listHeldGrants(saves, r.now+duration))
 		budget.Remove(r.now+duration, timeline.Forever, r.indefiniteFootprint) // A window that waits for such a job may still be shifted.
-		revisions := shiftReservations(planner.NewHost(cell), r.now, cell, budget, transaction.Tasks)
+		revisions := shiftReservations(c.planner.NewHost(cell), r.now, cell, budget, transaction.Tasks)
 		if len(revisions) == 0 {
 			continue
 		}
 		unchanged := slices.DeleteFunc(slices.Clone(transaction.Tasks), func(task *ledgerpb.Task) bool { return findTask(revisions, task.Id) != nil })
-		trial := allotCell(state, cell, &ledgerpb.Transaction{Time: r.now, Cells: transaction.Cells, Tasks: append(unchanged, revisions...)})
-		if sumMissingTime(trial.listShortSaves(planner)) >= sumMissingTime(saves) {
+		trial := c.allotCell(cell, &ledgerpb.Transaction{Time: r.now, Cells: transaction.Cells, Tasks: append(unchanged, revisions...)})
+		if sumMissingTime(trial.listShortSaves(c.planner)) >= sumMissingTime(saves) {
 			continue
 		}
 		if task := saves[0].occupant.task; !slices.Contains(transaction.Tasks, task) {
@@ -107,7 +107,7 @@ func reserveSaves(state *ledger.State, planner Planner, cell *ledger.Cell, trans
 			revisions = append(revisions, lifecycle.CopyTask(task))
 		}
 		addRevisions(transaction, revisions)
-		return allotCell(state, cell, transaction)
+		return c.allotCell(cell, transaction)
 	}
 	return r
 }

@@ -15,14 +15,14 @@ import (
 var VerifiesShortcuts bool
 
 // verifyShortcuts allots cell after transaction with and without shortcuts, and panics if the results differ.
-func verifyShortcuts(state *ledger.State, cell *ledger.Cell, transaction *ledgerpb.Transaction) {
-	incremental, exhaustive := reconciliationPool.Get().(*reconciliation), reconciliationPool.Get().(*reconciliation)
-	defer incremental.release()
-	defer exhaustive.release()
-	state.RunReadOnly(func() {
-		incremental.reset(state, cell, transaction)
+func (c *Reconciler) verifyShortcuts(cell *ledger.Cell, transaction *ledgerpb.Transaction) {
+	incremental, exhaustive := c.acquireBuffers(), c.acquireBuffers()
+	defer c.releaseBuffers(incremental)
+	defer c.releaseBuffers(exhaustive)
+	c.state.RunReadOnly(func() {
+		incremental.reset(c.state, cell, transaction)
 		incremental.allotResources()
-		exhaustive.reset(state, cell, transaction)
+		exhaustive.reset(c.state, cell, transaction)
 		exhaustive.isExhaustive, exhaustive.mayChangeFootprints = true, true
 		exhaustive.allotResources()
 	})
