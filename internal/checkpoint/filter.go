@@ -3,6 +3,7 @@ package checkpoint
 import (
 	"cmp"
 	"errors"
+	"math"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -56,7 +57,10 @@ func (c *compressor) filterFrame(plain []byte, delta *deltaBatch, scratch *buffe
 	return scratch.data
 }
 
-// chooseFilter returns the filter that leaves the least of a sample of data. It prefers the simpler of two that are close.
+// allFilters begins with the simplest.
+var allFilters = []filter{{1, false}, {2, false}, {4, false}, {maxStride, false}, {1, true}, {2, true}, {4, true}, {maxStride, true}}
+
+// chooseFilter returns the filter that leaves the least of a sample of data.
 func chooseFilter(data []byte, scratch *buffer) (best filter) {
 	const rangeBytes = sampleBytes / sampleRangeCount
 	sample := make([]byte, 0, sampleBytes)
@@ -67,16 +71,57 @@ func chooseFilter(data []byte, scratch *buffer) (best filter) {
 			sample, offset = append(sample, next...), offset+len(data)/sampleBytes*rangeBytes
 		}
 	}
-	maxBytes := len(sample) - len(sample)/minSavingDivisor
-	for _, subtractsPrevious := range []bool{false, true} {
-		for stride := 1; stride <= maxStride; stride *= 2 {
-			candidate := filter{stride, subtractsPrevious}
-			if scratch.data = candidate.appendPlanes(scratch.data[:0], sample); len(scratch.data) <= maxBytes {
-				best, maxBytes = candidate, len(scratch.data)-len(scratch.data)/(2*minSavingDivisor)-1
-			}
+	plain := filter{stride: 1}
+	best = selectFilter(allFilters, len(sample), func(f filter) int { return f.estimateBytes(sample) })
+	if best == (filter{}) || best == plain {
+		return best
+	}
+	// The estimate ignores repeats, which planes may break up.
+	return selectFilter([]filter{plain, best}, len(sample), func(f filter) int {
+		scratch.data = f.appendPlanes(scratch.data[:0], sample)
+		return len(scratch.data)
+	})
+}
+
+// selectFilter returns the candidate that leaves the fewest of rawBytes by countBytes, or the earlier of two that are close.
+func selectFilter(candidates []filter, rawBytes int, countBytes func(filter) int) (best filter) {
+	maxBytes := rawBytes - rawBytes/minSavingDivisor
+	for _, candidate := range candidates {
+		if size := countBytes(candidate); size <= maxBytes {
+			best, maxBytes = candidate, size-size/(2*minSavingDivisor)-1
 		}
 	}
 	return best
+}
+
+// getCountLogs returns count * log2(count) for each count that a sample can have.
+var getCountLogs = sync.OnceValue(func() []float32 {
+	logs := make([]float32, 2*sampleBytes)
+	for count := 1; count < len(logs); count++ {
+		logs[count] = float32(float64(count) * math.Log2(float64(count)))
+	}
+	return logs
+})
+
+// estimateBytes returns the size of the planes of sample by their entropy, which takes a tenth of the time of compressing them.
+func (f filter) estimateBytes(sample []byte) int {
+	// A histogram flatters a short plane by 1/(2 ln 2) bits for each symbol in it (Miller and Madow).
+	const biasBitsPerSymbol = 0.72
+	var bitCount float32
+	countLogs := getCountLogs()
+	for planeIndex := range f.stride {
+		var histogram [256]uint16
+		previous, mask := byte(0), f.getPreviousMask()
+		for index := planeIndex; index < len(sample); index += f.stride {
+			histogram[sample[index]-previous]++
+			previous = sample[index] & mask
+		}
+		bitCount += countLogs[f.countPlaneBytes(len(sample), planeIndex)]
+		for _, count := range &histogram {
+			bitCount += biasBitsPerSymbol*float32(min(1, count)) - countLogs[count]
+		}
+	}
+	return int(bitCount / 8)
 }
 
 // appendPlanes appends the compressed byte planes of data to destination.
