@@ -28,6 +28,8 @@ const (
 	maxRetransmissionTimeout = 2 * time.Minute
 	// maxPacketsInFlight is the window of one connection.
 	maxPacketsInFlight = 1024
+	// As in a network card's receive offload, a packet waits up to maxCoalescingDelay for those that follow it in the same write.
+	maxCoalescingDelay = 10 * time.Millisecond
 )
 
 // Channel is one direction of a link. Its connections share one queue. It is safe for concurrent use.
@@ -131,6 +133,8 @@ func (r Route) Connect(ctx context.Context) error {
 type packet struct {
 	payload []byte
 	arrival time.Time
+	// endsWrite is TCP's push flag.
+	endsWrite bool
 }
 
 // Stream is one direction of a connection.
@@ -138,25 +142,43 @@ type Stream struct {
 	ctx      context.Context
 	cancel   context.CancelCauseFunc
 	path     Path
-	inFlight chan packet
+	inFlight chan *packet
 	receiver sync.WaitGroup
 }
 
 // OpenStream returns a stream whose bytes are passed to deliver as they arrive. The caller must close it.
 func (p Path) OpenStream(ctx context.Context, deliver func([]byte) error) *Stream {
-	s := &Stream{path: p, inFlight: make(chan packet, maxPacketsInFlight)}
+	s := &Stream{path: p, inFlight: make(chan *packet, maxPacketsInFlight)}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	s.receiver.Go(func() {
-		for next := range s.inFlight {
-			if sleepUntil(s.ctx, next.arrival) != nil {
-				continue
-			}
-			if err := deliver(next.payload); err != nil {
-				s.cancel(err)
+		for first := range s.inFlight {
+			for first != nil && sleepUntil(s.ctx, first.arrival) == nil {
+				next := s.coalescePackets(first)
+				if sleepUntil(s.ctx, first.arrival) == nil {
+					if err := deliver(first.payload); err != nil {
+						s.cancel(err)
+					}
+				}
+				first = next
 			}
 		}
 	})
 	return s
+}
+
+// coalescePackets extends first by the packets in flight that it waits for. It returns the next one if it has taken that, or else nil.
+func (s *Stream) coalescePackets(first *packet) *packet {
+	for limit := first.arrival.Add(maxCoalescingDelay); !first.endsWrite && len(s.inFlight) > 0; {
+		next := <-s.inFlight
+		if next.arrival.After(limit) {
+			return next
+		}
+		first.payload, first.endsWrite = append(first.payload, next.payload...), next.endsWrite
+		if next.arrival.After(first.arrival) {
+			first.arrival = next.arrival
+		}
+	}
+	return nil
 }
 
 // Write returns once the path has queued data.
@@ -166,8 +188,8 @@ func (s *Stream) Write(data []byte) (byteCount int, err error) {
 		if err != nil {
 			return byteCount, err
 		}
-		s.inFlight <- packet{payload, arrival}
 		byteCount += len(payload)
+		s.inFlight <- &packet{payload, arrival, byteCount == len(data)}
 	}
 	return byteCount, nil
 }

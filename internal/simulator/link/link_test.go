@@ -3,6 +3,7 @@ package link
 import (
 	"bytes"
 	"crypto/rand"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -75,6 +76,31 @@ func TestLossDelaysBytesButKeepsThemInOrder(t *testing.T) {
 		require.NoError(t, stream.Close())
 		if elapsed := time.Since(startTime); !bytes.Equal(received, sent) || elapsed < minRetransmissionTimeout {
 			t.Errorf("received %d bytes in %v, expected the %d sent after a retransmission", len(received), elapsed, len(sent))
+		}
+	})
+}
+
+func TestPacketsOfOneWriteAreCoalescedButNeverEarly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		type delivery struct {
+			packetCount int
+			elapsed     time.Duration
+		}
+		var deliveries []delivery
+		startTime := time.Now()
+		path := newPath(scenario.LinkConditions{BitsPerSecond: 12e6}, 0) // A packet takes 1 ms.
+		stream := path.OpenStream(t.Context(), func(data []byte) error {
+			deliveries = append(deliveries, delivery{len(data) / maxPayloadBytes, time.Since(startTime)})
+			return nil
+		})
+		for _, packetCount := range []int{1, 15, 2} {
+			_, err := stream.Write(make([]byte, packetCount*maxPayloadBytes))
+			require.NoError(t, err)
+		}
+		require.NoError(t, stream.Close())
+		expected := []delivery{{1, time.Millisecond}, {11, 12 * time.Millisecond}, {4, 16 * time.Millisecond}, {2, 18 * time.Millisecond}}
+		if !slices.Equal(deliveries, expected) {
+			t.Errorf("deliveries are %v, expected %v", deliveries, expected)
 		}
 	})
 }
