@@ -58,14 +58,18 @@ func (s Shape) groupCells() [][]string {
 		}
 	}
 	var groups [][]string
+	// The cells of one process have equal devices. openGroups has the index of the last group with GPUs, and of the last without.
+	openGroups := map[bool]int{}
 	for cellIndex := range s.Fleet.CountCells() {
-		beginsGroundLink := s.Fleet.GroundLink != nil && cellIndex%s.Fleet.CellsPerPlatform == 0
-		// The cells of one process have equal devices.
-		changesDevices := cellIndex > 0 && s.Fleet.HasGPUs(cellIndex) != s.Fleet.HasGPUs(cellIndex-1)
-		if cellIndex == 0 || beginsGroundLink || changesDevices || isBoundary[cellIndex] || len(groups[len(groups)-1]) == s.CellsPerProcess {
-			groups = append(groups, nil)
+		if beginsGroundLink := s.Fleet.GroundLink != nil && cellIndex%s.Fleet.CellsPerPlatform == 0; beginsGroundLink || isBoundary[cellIndex] {
+			clear(openGroups)
 		}
-		groups[len(groups)-1] = append(groups[len(groups)-1], s.Fleet.FormatCellName(cellIndex))
+		hasGPUs := s.Fleet.HasGPUs(cellIndex)
+		groupIndex, isOpen := openGroups[hasGPUs]
+		if !isOpen || len(groups[groupIndex]) == s.CellsPerProcess {
+			groupIndex, openGroups[hasGPUs], groups = len(groups), len(groups), append(groups, nil)
+		}
+		groups[groupIndex] = append(groups[groupIndex], s.Fleet.FormatCellName(cellIndex))
 	}
 	for index := range s.Fleet.GroundCells {
 		groups = append(groups, []string{scenario.FormatGroundCellName(index)})
