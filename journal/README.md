@@ -171,6 +171,7 @@ These describe the commits that they name.
 | The tuned planner against that baseline | [alternating-runs](alternating-runs.md) |
 | What the fault runs found | [fault-runs](fault-runs.md) |
 | Checks that had been weakened | [weakened-checks](weakened-checks.md) |
+| Where the time goes in the mission on 640 cells | [where-the-time-goes](where-the-time-goes.md) |
 | Latency during background work | [tails](tails.md) |
 | The tail of a wave with stateful jobs | [stateful-tail](stateful-tail.md) |
 | 64,000 cells on 15 servers | [scale-out](scale-out.md) |
