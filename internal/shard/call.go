@@ -36,10 +36,10 @@ type call struct {
 type queuedCommand struct {
 	command *ledgerpb.Command
 	call    *call
-	// next is the tenant's next command in the queue.
+	// next is the next command in the queue with the same queueKey.
 	next                    *queuedCommand
 	tenantHash, requestHash uint64
-	// queueKey is tenantHash or severalTenantsHash.
+	// queueKey is tenantHash, severalTenantsHash, or the hash of a report's cell. The commands of one key run in order.
 	queueKey uint64
 	// taskID is the task that a report concerns, or 0.
 	taskID        uint64
@@ -65,9 +65,13 @@ func newCall(commands []*ledgerpb.Command, lookup *store.Lookup, done func([]*le
 	// A call is answered as a whole. In rotation among its own tenants, every call would wait for the busiest one's backlog.
 	hasOneTenant := !slices.ContainsFunc(c.commands, func(queued queuedCommand) bool { return queued.tenantHash != c.commands[0].tenantHash })
 	for index := range c.commands {
-		c.commands[index].queueKey = severalTenantsHash
-		if hasOneTenant {
-			c.commands[index].queueKey = c.commands[index].tenantHash
+		switch queued := &c.commands[index]; {
+		case queued.class == classReport:
+			queued.queueKey = hashindex.HashName(queued.command.GetReport().GetCell())
+		case hasOneTenant:
+			queued.queueKey = queued.tenantHash
+		default:
+			queued.queueKey = severalTenantsHash
 		}
 	}
 	return c

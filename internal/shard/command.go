@@ -21,6 +21,10 @@ const (
 	// up to maxReportDelay, both in milliseconds. Exits are two fifths of a busy shard's work.
 	minBacklogTime = 3
 	maxReportDelay = 100
+	// Once a report has waited for lateReportTime milliseconds, the reports' slice is lateReportSlice, and the planner's optional work pauses.
+	// Started jobs bound the rate of reports, so an overload then delays or refuses only new work.
+	lateReportTime  = 500
+	lateReportSlice = 16 * time.Millisecond
 	// The registrations' turn ends once their cells have maxCapturedTasks, because
 	// captureSchedules reads every one of those after the time slice, on all cores.
 	maxCapturedTasks = 4096
@@ -96,6 +100,10 @@ func (c *Core) runQueues() error {
 			continue
 		case class == classReport:
 			c.lastReportTurnTime = c.getTime()
+			if c.queues[classReport].computeWaitTime(c.lastReportTurnTime) >= lateReportTime && !isCutInProgress {
+				timeSlice = lateReportSlice
+				c.planner.PostponeOptionalWork(c.lastReportTurnTime)
+			}
 			c.tickPlanner()
 		case class == classTenant && cutAge < maxSharedCutAge:
 			timeSlice = max(timeSlice, turnLength/tenantShareDivisor)

@@ -85,6 +85,7 @@ const (
 // commandQueue is a bounded queue. It serves commands in order of arrival until it
 // is congested, and then its tenants in rotation until it is empty. Rotation after
 // every short stall would leave the whole backlog to the busiest tenants, for several times as long.
+// In a queue of reports, cells take the role of tenants.
 //
 // A tenant's command is accepted while the tenant's length is below capacity-length.
 // One flooding tenant therefore gets half the capacity, n of them get 1/(n+1)

@@ -61,6 +61,60 @@ func TestReportYieldsToABacklogForABoundedTime(t *testing.T) {
 	}
 }
 
+func makeDrawReports(cell string, count int) (reports []*agentpb.NumberedReport) {
+	for range count {
+		reports = append(reports, &agentpb.NumberedReport{Report: &ledgerpb.Report{Cell: cell, Kind: &ledgerpb.Report_Draw{Draw: &ledgerpb.DrawReport{}}}})
+	}
+	return reports
+}
+
+func TestBacklogOfOneCellDelaysOnlyItsOwnReports(t *testing.T) {
+	f, agent := newLeader(t, 2)
+	for index := range 2 {
+		submit := makeSubmit("a", strconv.Itoa(index))
+		submit.GetSubmit().Spec.Power, submit.GetSubmit().Spec.MinPower = 1_500_000, 1_500_000
+		f.submit(submit)
+	}
+	f.settle()
+	first, second := f.state.FindTask("a", "0"), f.state.FindTask("a", "1")
+	reports := append(makeDrawReports(first.Cell, 2*maxTurnCommands), makeExit(first, f.log.now), makeExit(second, f.log.now))
+	f.HandleSessionRequest(agent.session, &agentpb.SessionRequest{Reports: reports})
+
+	f.log.now += maxOrderedWait
+	f.step()
+
+	if f.state.Task(first.Id) == nil || f.state.Task(second.Id) != nil {
+		t.Errorf("tasks = %v and %v, expected only the second to have exited", f.state.Task(first.Id), f.state.Task(second.Id))
+	}
+}
+
+// advancingLog is a scriptedLog whose clock advances by a millisecond with each reading.
+type advancingLog struct{ *scriptedLog }
+
+func (l advancingLog) Now() time.Time {
+	l.now++
+	return l.scriptedLog.Now()
+}
+
+func TestLateReportsGetMostOfTheLoop(t *testing.T) {
+	for waitTime, isLate := range map[int64]bool{maxReportDelay: false, lateReportTime: true} {
+		f, agent := newLeader(t, 1)
+		f.HandleSessionRequest(agent.session, &agentpb.SessionRequest{Reports: makeDrawReports("p0-c0", maxTurnCommands)})
+		f.log.now += waitTime
+		for index := range maxTurnCommands {
+			f.enqueue(nil, makeSubmit("a", strconv.Itoa(index)))
+		}
+		f.SetLog(advancingLog{f.log})
+
+		f.step()
+
+		reportCount, submitCount := maxTurnCommands-f.queues[classReport].length, maxTurnCommands-f.queues[classTenant].length
+		if submitCount == 0 || reportCount > 8*submitCount != isLate {
+			t.Errorf("after %d ms: a turn ran %d reports and %d submissions, expected some of the latter, and over 8 reports for each = %t", waitTime, reportCount, submitCount, isLate)
+		}
+	}
+}
+
 func TestManyTenantsGetAWiderWindowThanAFlood(t *testing.T) {
 	f, _ := newLeader(t, 64)
 	for index := range 2 * sharedWindowFactor * minWindowCommands / 32 {
