@@ -155,7 +155,8 @@ func (c *cell) advanceCore(now int64) {
 	if c.session != nil && c.session.clock.getOffset() != 0 {
 		c.core.SetClockOffset(c.session.clock.getOffset())
 	}
-	c.core.SetRecentBytes(max(c.transport.CountAwaitedBytes()+c.meter.addBytes(now, 0), c.flowControl.countHeatingBytes(reading)))
+	c.core.SetRecentBytes(c.transport.CountAwaitedBytes() + c.meter.addBytes(now, 0))
+	c.core.SetPortLimit(c.flowControl.countHeatingBytes(reading))
 	c.core.Advance(now)
 	if requiredBytes := c.core.TakeSpaceRequirement(); requiredBytes > 0 {
 		if freeBytes, _ := measureFreeSpace(c.directory); freeBytes < requiredBytes {

@@ -54,11 +54,15 @@ type budget struct {
 	draw                   Draw
 	wakeAt                 int64
 
-	drains      []deviceDrain
-	recentBytes int64
-	// freeHeat is what the jobs left at the last grant. When it last fell,
-	// reception had caused residualHeat, which is gone by residualUntil.
-	freeHeat, residualHeat, residualUntil int64
+	drains                 []deviceDrain
+	recentBytes, portLimit int64
+	// freeHeat is what the jobs left at the last grant.
+	freeHeat int64
+}
+
+// computeTransferHeat returns the heat of receiving byteCount in a second.
+func (r Reading) computeTransferHeat(byteCount int64) int64 {
+	return r.TransferHeat * min(byteCount, r.LinkRate) / max(1, r.LinkRate)
 }
 
 // SetReading sets the sensed limits.
@@ -66,6 +70,9 @@ func (c *Cell) SetReading(reading Reading) { c.budget.reading = reading }
 
 // SetRecentBytes sets the bytes that the cell has received in the last HeatDecayTime, or has requested and awaits.
 func (c *Cell) SetRecentBytes(byteCount int64) { c.budget.recentBytes = byteCount }
+
+// SetPortLimit sets the bytes a second that the cell's port may still accept. Jobs leave their heat, although they may never arrive.
+func (c *Cell) SetPortLimit(byteCount int64) { c.budget.portLimit = byteCount }
 
 // GetFreeHeat returns the heat that the jobs leave for reception, once they have every increase that waits for heat to decay.
 func (c *Cell) GetFreeHeat() int64 { return c.budget.freeHeat }
@@ -115,9 +122,9 @@ func (c *Cell) enforceLimits() {
 		limit.heat = max(0, limit.heat-b.reading.TransferHeat/minReceiveDivisor)
 	}
 	// Heat that has not decayed delays an increase, but takes nothing from a job.
-	recentHeat := b.reading.TransferHeat * min(b.recentBytes, b.reading.LinkRate) / max(1, b.reading.LinkRate)
+	recentHeat := b.reading.computeTransferHeat(max(b.recentBytes, b.portLimit))
 	presentLimit := c.subtractDrains(load{limit.power, min(limit.heat, max(b.granted.heat, b.reading.Heat-recentHeat))})
-	jobHeat := b.demand.heat
+	jobHeat, isIncreaseDelayed := b.demand.heat, false
 	if b.demand.fitsIn(presentLimit) {
 		c.applyGrants(c.visitedJobs, nil)
 		if c.IsShedding() { // A cut has ended.
@@ -128,7 +135,7 @@ func (c *Cell) enforceLimits() {
 		grants := computeSheddingGrants(jobs, limit)
 		jobHeat = sumLoads(grants).heat
 		presentGrants := grants
-		if !sumLoads(grants).fitsIn(presentLimit) {
+		if isIncreaseDelayed = !sumLoads(grants).fitsIn(presentLimit); isIncreaseDelayed {
 			// Increases wait, so that a new job does not displace one that runs.
 			presentGrants = capGrants(jobs, grants, presentLimit)
 			b.wakeAt = c.now + heatPollInterval
@@ -138,9 +145,10 @@ func (c *Cell) enforceLimits() {
 			j.isGrantDelayed = grants[index].power > 0 && presentGrants[index].power == 0
 		}
 	}
+	b.freeHeat = b.reading.Heat - jobHeat
 	draw := Draw{
 		Power: b.drawn.power, Heat: b.drawn.heat,
-		ReceiveRate: c.computeReceiveRate(b.reading.Heat-jobHeat, recentHeat), SendRate: c.computeSendRate(),
+		ReceiveRate: b.computeReceiveRate(isIncreaseDelayed), SendRate: c.computeSendRate(),
 	}
 	if draw != b.draw {
 		b.draw = draw
@@ -148,20 +156,15 @@ func (c *Cell) enforceLimits() {
 	}
 }
 
-// computeReceiveRate returns the rate whose heat fits in freeHeat. Heat from a
-// higher rate adds to that of the new one until it has decayed.
-func (c *Cell) computeReceiveRate(freeHeat, recentHeat int64) int64 {
-	b := &c.budget
-	if freeHeat < b.freeHeat && recentHeat > 0 {
-		b.residualHeat, b.residualUntil = recentHeat, c.now+HeatDecayTime
-	}
-	b.freeHeat = freeHeat
+// computeReceiveRate returns the rate whose heat fits in freeHeat. If isIncreaseDelayed, a job
+// waits for the heat of the recent bytes to decay, so the rate leaves room for that heat too.
+func (b *budget) computeReceiveRate(isIncreaseDelayed bool) int64 {
+	freeHeat := b.freeHeat
 	if freeHeat >= b.reading.TransferHeat {
 		return b.reading.LinkRate
 	}
-	if c.now < b.residualUntil {
-		freeHeat = max(0, freeHeat-min(b.residualHeat, recentHeat))
-		b.wakeAt = c.now + heatPollInterval
+	if isIncreaseDelayed {
+		freeHeat = max(0, freeHeat-b.reading.computeTransferHeat(b.recentBytes))
 	}
 	return b.reading.LinkRate * (freeHeat * (100 - receiveMarginPercent) / 100) / b.reading.TransferHeat
 }

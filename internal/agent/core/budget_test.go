@@ -92,6 +92,21 @@ func TestJobWaitsForHeatOfReceptionToDecay(t *testing.T) {
 	}
 }
 
+func TestStartOfJobDoesNotStopReception(t *testing.T) {
+	h := newHarness(t, newTask(1, 900*watt, hour))
+	h.cell.SetPortLimit(linkRate * 100 / 160)
+	h.put(newTask(2, 40*watt, hour))
+	if h.expectPower(900 * watt); h.draw.ReceiveRate != linkRate*54/160 {
+		t.Fatalf("receive rate = %d before the port's lower limit, expected that of 54 W", h.draw.ReceiveRate)
+	}
+	h.cell.SetPortLimit(linkRate * 60 / 160)
+	h.cell.SetRecentBytes(linkRate * 50 / 160)
+	h.elapse(100)
+	if h.expectPower(940 * watt); h.draw.ReceiveRate != linkRate*54/160 {
+		t.Errorf("receive rate = %d after the start, expected that of 54 W", h.draw.ReceiveRate)
+	}
+}
+
 func TestFullCellShedsHeatToReceive(t *testing.T) {
 	task := newTask(1, 1_000*watt, hour)
 	task.Spec.MinPower = watt
