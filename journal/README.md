@@ -735,3 +735,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Without cgroups, one preallocation in /tmp took the host's memory | [bug-preallocation-takes-host-memory](bug-preallocation-takes-host-memory.md) |
 | A stage preempted jobs, and was not dispatched | [bug-stage-preempts-for-nothing](bug-stage-preempts-for-nothing.md) |
 | The test of a plan's shard ran before the first probes | [bug-plan-test-precedes-probes](bug-plan-test-precedes-probes.md) |
+| A restore guessed at acknowledgements that the cells had seen | [bug-restore-ignores-acknowledgements](bug-restore-ignores-acknowledgements.md) |
+| A restore discarded points and results that had one copy | [bug-restore-discards-unreplicated-work](bug-restore-discards-unreplicated-work.md) |

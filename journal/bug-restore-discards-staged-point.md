@@ -18,4 +18,4 @@ Only the epoch of the backup's instance counts now.
 **Open**, as `restore-records-later-point`. Seed 1038 breaks the same rule of P3 with and without this fix. A job moves to its partner after the backup, under epoch 4, and that cell registers with its point
 after the restore has finished. `IsEpochOfLastInstance` accepts it, since a restored fence spans every epoch up to the raised one. The fence would have to record its last granted epoch, which was not tried.
 
-**Test.** `TestRestoreKeepsAReportedPointWithStagedOutputs`.
+**Replaced.** [Labels now list the outputs](bug-restore-discards-unreplicated-work.md), which ends both issues in that form.

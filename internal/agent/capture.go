@@ -151,7 +151,7 @@ func (w *workspace) captureVersion(ctx context.Context, operation *core.Operatio
 			LastProducerID: ledger.FindLastProducerID(task.Spec), FailedDependencyMask: ledger.EncodeFailedDependencies(task.Spec),
 			Tenant: task.Tenant, RequestID: task.RequestId, WorkDone: plan.workDone, OutputCount: operation.OutputCount + uint64(len(plan.addedOutputs)),
 			OutputsAheadCount: result.OutputsAheadCount, Image: w.describeImage(ctx, operation, request), Exit: describeExit(operation.Exit, result),
-			Ancestry: operation.Ancestry,
+			Ancestry: operation.Ancestry, NewOutputs: operation.ListLabelOutputs(plan.addedOutputs),
 		}); err != nil {
 			return err
 		}

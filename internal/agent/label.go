@@ -21,6 +21,8 @@ type snapshotLabel struct {
 	OutputsAheadCount uint64 `json:"outputs_ahead_count,omitempty"`
 	// Ancestry is Checkpoint.Ancestry.
 	Ancestry *ledgerpb.Ancestry `json:"ancestry,omitempty"`
+	// NewOutputs lets a restored ledger record the version as a recovery point.
+	NewOutputs []*umbrav1.Output `json:"new_outputs,omitempty"`
 	// Exit lets a restored ledger give a task the outcome of its result.
 	Exit *ledgerpb.StoredExit `json:"exit,omitempty"`
 	// LastProducerID is StoredVersion.LastProducerId.
@@ -63,7 +65,7 @@ func (c *cell) listVersions() ([]*ledgerpb.StoredVersion, error) {
 					LastProducerId: label.LastProducerID, FailedDependencyMask: label.FailedDependencyMask,
 					Checkpoint: &ledgerpb.Checkpoint{
 						Content: describeSnapshot(snapshot), WorkDone: label.WorkDone, OutputCount: label.OutputCount, OutputsAheadCount: label.OutputsAheadCount,
-						Ancestry: label.Ancestry,
+						Ancestry: label.Ancestry, NewOutputs: label.NewOutputs,
 					},
 				})
 			}

@@ -17,6 +17,11 @@ import (
 // without success and has a blocked consumer. Its value is the task's request ID.
 const FailureMarkerPrefix = "failed-dependencies/"
 
+// HasFailureMarker reports whether that setting exists for the task with the given id.
+func (s *State) HasFailureMarker(id uint64) bool {
+	return s.Setting(FailureMarkerPrefix+strconv.FormatUint(id, 10)) != nil
+}
+
 // GetAcknowledgedAncestor returns the last version that ancestry, which may be nil, names as acknowledged. It has no trees.
 func GetAcknowledgedAncestor(ancestry *ledgerpb.Ancestry) *ledgerpb.Content {
 	return &ledgerpb.Content{Epoch: ancestry.GetAcknowledgedEpoch(), Sequence: ancestry.GetAcknowledgedSequence()}
@@ -57,8 +62,7 @@ func ContinuesCheckpoint(version, checkpoint *ledgerpb.Checkpoint) bool {
 func (s *State) ContradictsProducers(version *ledgerpb.Checkpoint) bool {
 	return slices.ContainsFunc(version.GetAncestry().GetProducerResults(), func(read *ledgerpb.ProducerResult) bool {
 		committedTree := s.Object(read.TaskId).GetContent().GetResultTree()
-		hasFailed := s.Setting(FailureMarkerPrefix+strconv.FormatUint(read.TaskId, 10)) != nil
-		return !s.HasTask(read.TaskId) && (hasFailed || len(committedTree) > 0 && !bytes.Equal(committedTree, read.ResultTree))
+		return !s.HasTask(read.TaskId) && (s.HasFailureMarker(read.TaskId) || len(committedTree) > 0 && !bytes.Equal(committedTree, read.ResultTree))
 	})
 }
 

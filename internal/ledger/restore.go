@@ -37,6 +37,19 @@ func (s *State) MayAdoptData(task *ledgerpb.Task) bool {
 	return task != nil && s.PredatesRestore(task.Id) && NeedsObject(task.Spec)
 }
 
+// MayFenceLostInstance reports whether the reconciliation may name an instance of epoch, which the backup lacks, in the FencedInstance of task.
+func (s *State) MayFenceLostInstance(task *ledgerpb.Task, epoch uint64) bool {
+	return s.MayAdoptData(task) && !IsStarted(task) && epoch < task.Epoch && epoch >= GetLastVersion(task).GetEpoch() && epoch > GetFencedInstance(task).GetEpoch()
+}
+
+// checkFence is checkCollection, except that a later instance of the lost history may replace the backup's last one.
+func (s *State) checkFence(old, task *ledgerpb.Task) error {
+	if fenced := GetFencedInstance(task); fenced != nil && !IsStarted(task) && s.MayFenceLostInstance(old, fenced.Epoch) {
+		return nil
+	}
+	return checkCollection(old, task)
+}
+
 // HasInventoriesOfEpoch reports whether epoch precedes a finished restore that had the inventory of every cell. A restore raises each epoch to at least its time.
 func (s *State) HasInventoriesOfEpoch(epoch uint64) bool {
 	report := &umbrav1.RestoreReport{}

@@ -29,7 +29,7 @@ func (s *State) checkTask(transaction *ledgerpb.Transaction, old, task *ledgerpb
 	if err := s.checkPlacement(transaction, task); err != nil {
 		return err
 	}
-	if err := findFirstError(s.checkEpoch(old, task), checkResult(old, task), checkCollection(old, task), checkDispatch(transaction.Time, task), checkGrants(old, task), s.checkStage(transaction, old, task), checkPhase(old, task), s.checkAncestry(old, task)); err != nil {
+	if err := findFirstError(s.checkEpoch(old, task), checkResult(old, task), s.checkFence(old, task), checkDispatch(transaction.Time, task), checkGrants(old, task), s.checkStage(transaction, old, task), checkPhase(old, task), s.checkAncestry(old, task)); err != nil {
 		return err
 	}
 	// A reconciliation adopts versions of fenced epochs, so only their ancestry places them in the chain.
@@ -129,7 +129,7 @@ func (s *State) checkEpoch(old, task *ledgerpb.Task) error {
 	wasStarted, expectedEpoch := IsStarted(old), old.GetEpoch()
 	switch {
 	case task.Status == ledgerpb.Status_STATUS_SUCCEEDED:
-		if adoptsResult := s.PredatesRestore(task.Id) && IsNewCheckpoint(old, task); !wasStarted && !adoptsResult {
+		if adoptsResult := s.PredatesRestore(task.Id) && (IsNewCheckpoint(old, task) || !NeedsObject(task.Spec)); !wasStarted && !adoptsResult {
 			return fmt.Errorf("succeeded without an instance: %w", ErrEpochMismatch)
 		}
 	case IsFinished(task):
@@ -165,6 +165,13 @@ func IsNewCheckpoint(old, task *ledgerpb.Task) bool {
 func ListsNewOutputs(checkpoint, previous *ledgerpb.Checkpoint) bool {
 	count, previousCount := checkpoint.GetOutputCount(), previous.GetOutputCount()
 	return count >= previousCount && uint64(len(checkpoint.GetNewOutputs())) == min(count-previousCount, MaxListedOutputs)
+}
+
+// TrimNewOutputs removes from the NewOutputs of version, a mutable record, those that checkpoint, which may be nil, has committed.
+func TrimNewOutputs(version, checkpoint *ledgerpb.Checkpoint) {
+	if addedCount := version.OutputCount - checkpoint.GetOutputCount(); addedCount < uint64(len(version.NewOutputs)) {
+		version.NewOutputs = version.NewOutputs[uint64(len(version.NewOutputs))-addedCount:]
+	}
 }
 
 // checkCheckpoint is the fence: only the instance that holds the current epoch

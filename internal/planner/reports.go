@@ -73,6 +73,7 @@ func (p *Planner) recordProgress(now int64, cellName string, report *ledgerpb.Pr
 // recordJobEnd protects an instance whose job has ended until it has replicated its result.
 // The report of a fenced instance is refused, but its task may collect the result under its next epoch.
 func (p *Planner) recordJobEnd(now int64, cellName string, report *ledgerpb.JobEndReport) *ledgerpb.Result {
+	p.fenceLostInstance(now, cellName, report.Instance)
 	p.liveness.CollectResult(now, cellName, report.Instance)
 	// A restore, or the failure of the other cell with the result, may yet make the task collect this one.
 	if task := p.state.Task(report.Instance.GetTaskId()); p.state.MayAdoptData(task) && ledger.MayCollect(task, cellName, report.Instance.Epoch) ||

@@ -40,6 +40,21 @@ func (p *Planner) reconcileInventory(now int64, cellName string, inventory *ledg
 	return p.replicas.ReconcileInventory(now, cellName, inventory)
 }
 
+// fenceLostInstance names instance, whose success the named cell offers, in the fence of its task, if it began after the backup.
+// The cell then keeps that result, and the task collects it if the restore cannot adopt it. The cell of the earlier fence becomes the partner.
+func (p *Planner) fenceLostInstance(now int64, cellName string, instance *ledgerpb.Instance) {
+	old := p.state.Task(instance.GetTaskId())
+	if !p.state.MayFenceLostInstance(old, instance.GetEpoch()) || ledger.MayCollect(old, cellName, instance.Epoch) || p.state.Cell(cellName) == nil {
+		return
+	}
+	task := lifecycle.CopyTask(old)
+	task.FencedInstance = &ledgerpb.FencedInstance{Cell: cellName, Epoch: instance.Epoch, TaskEpoch: old.Epoch, StoppedAt: now, HasExited: true}
+	if earlier := ledger.GetFencedInstance(old); earlier.GetHasExited() {
+		task.FencedInstance.Partner, task.FencedInstance.PartnerEpoch = earlier.Cell, earlier.Epoch
+	}
+	_ = p.committer.CommitTasks(now, task)
+}
+
 // finishRestore also unblocks each task that has adopted a version. Its dependencies had ended, whatever the
 // restore has made of them. It stays blocked only for a producer that must run again to complete its outputs.
 func (p *Planner) finishRestore(now int64, command *ledgerpb.FinishRestoreCommand) *ledgerpb.Result {
@@ -57,12 +72,13 @@ func (p *Planner) finishRestore(now int64, command *ledgerpb.FinishRestoreComman
 		if ledger.IsBlocked(old) && ledger.GetResumePoint(old) != nil && !slices.ContainsFunc(old.Spec.Pipeline.BlockerIds, lacksOutputs) {
 			task := lifecycle.CopyTask(old)
 			p.dependencies.UnblockTask(task)
-			lifecycle.DeferOrReject(now, task, replication.RestoredCause)
+			if ledger.GetFencedInstance(task).GetHasExited() {
+				lifecycle.DecideTask(now, task, replication.RestoredCause) // It collects its result below.
+			} else {
+				lifecycle.DeferOrReject(now, task, replication.RestoredCause)
+			}
 			_ = p.committer.CommitTasks(now, task)
 		}
-	}
-	for _, point := range p.replicas.TakePostponedPoints() {
-		p.recordFencedPoint(now, point.TaskID, point.Cell, point.Report)
 	}
 	p.liveness.CollectRestoredResults(now)
 	return result

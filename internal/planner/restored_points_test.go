@@ -8,29 +8,82 @@ import (
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-func TestRestoreKeepsAReportedPointWithStagedOutputs(t *testing.T) {
-	for name, test := range map[string]struct{ epoch, expectedSequence uint64 }{
-		"of the backup's instance":          {epoch: 1, expectedSequence: 2},
-		"of an instance of the lost period": {epoch: 3, expectedSequence: 1},
+// withOutputs makes the label of version list outputs with the given names.
+func withOutputs(version *pb.StoredVersion, names ...string) *pb.StoredVersion {
+	for _, name := range names {
+		version.Checkpoint.NewOutputs = append(version.Checkpoint.NewOutputs, &umbrav1.Output{Name: name})
+	}
+	return version
+}
+
+// reportPointAtContact reports version, in the contact report of the named cell, as the last point of a fenced instance.
+func (s *testShard) reportPointAtContact(cell string, version *pb.StoredVersion) {
+	s.execute(&pb.Command{Kind: &pb.Command_Report{Report: &pb.Report{Cell: cell, Kind: &pb.Report_Contact{Contact: &pb.ContactReport{Points: []*pb.CheckpointReport{{
+		Instance: &pb.Instance{TaskId: version.ObjectId, Epoch: version.Checkpoint.Content.Epoch}, Checkpoint: version.Checkpoint, IsRecoveryPoint: true,
+		Receipts: []*pb.Receipt{{Cell: cell, Grant: ledger.FindReplica(s.state.Object(version.ObjectId), cell).Grant}},
+	}}}}}}})
+}
+
+func TestRestoreKeepsAnUncopiedPointWithStagedOutputs(t *testing.T) {
+	for name, epoch := range map[string]uint64{"of the backup's instance": 1, "of an instance of the lost period": 3} {
+		t.Run(name, func(t *testing.T) {
+			s, task := newRestoredShard(t, 1)
+			checkpoint := withAncestry(newStoredCheckpoint(task, 1, 1, 1), 1, nil)
+			// The cell had missed the acknowledgement of the first output.
+			s.sendInventories(checkpoint, withOutputs(withAncestry(newStoredCheckpoint(task, epoch, 2, 2), 1, checkpoint), "committed", "staged"))
+
+			s.execute(newFinishCommand(true))
+
+			point := ledger.GetResumePoint(s.tasks["job"])
+			expectEqual(t, "sequence of the resume point", point.GetContent().GetSequence(), 2)
+			expectEqual(t, "committed outputs", s.tasks["job"].Checkpoint.GetOutputCount(), 1)
+			if len(point.NewOutputs) != 1 || point.NewOutputs[0].Name != "staged" {
+				t.Errorf("new outputs = %v, expected only the staged one", point.NewOutputs)
+			}
+		})
+	}
+}
+
+func TestRestoreTakesNoPointThatItsInventoriesLack(t *testing.T) {
+	for name, test := range map[string]struct {
+		epoch            uint64
+		followsTheFinish bool
+	}{
+		"during the restore":            {1, false},
+		"after it":                      {1, true},
+		"after it, of a later instance": {3, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newTestShard(t, len(restoredCells), 1)
-			task := s.submit("job", 100, minute, 10*hour, asProgram, onCell(restoredCells[0]))
+			task := s.submit("job", 100, minute, 10*hour, asProgram, onCell(restoredCells[0]), func(spec *pb.Spec) { spec.Platforms = []string{"p0"} })
 			s.restore(minute)
-			checkpoint := withAncestry(newStoredCheckpoint(task, 1, 1, 0), 1, nil)
-			point := withAncestry(newStoredCheckpoint(task, test.epoch, 2, 1), 1, checkpoint).Checkpoint
-			point.NewOutputs = []*umbrav1.Output{{Name: "staged", Digest: "digest"}}
-			s.register(task.Cell, s.state.Cell(task.Cell).Record.Agent)
-			s.execute(&pb.Command{Kind: &pb.Command_Report{Report: &pb.Report{Cell: task.Cell, Kind: &pb.Report_Contact{Contact: &pb.ContactReport{Points: []*pb.CheckpointReport{{
-				Instance: &pb.Instance{TaskId: task.Id, Epoch: test.epoch}, Checkpoint: point, IsRecoveryPoint: true,
-				Receipts: []*pb.Receipt{{Cell: task.Cell, Grant: ledger.FindReplica(s.state.Object(task.Id), task.Cell).Grant}},
-			}}}}}}})
+			checkpoint := withAncestry(newStoredCheckpoint(task, 1, 1, 0), 7, nil)
 			s.sendInventories(checkpoint)
+			s.publish(task.Cell, 10) // The task cannot start again, and so keeps its fence.
+			if test.followsTheFinish {
+				s.execute(newFinishCommand(false))
+			}
 
+			s.reportPointAtContact(task.Cell, withAncestry(newStoredCheckpoint(task, test.epoch, 2, 0), 7, checkpoint))
 			s.execute(newFinishCommand(false))
 
-			expectEqual(t, "sequence of the resume point", ledger.GetResumePoint(s.tasks["job"]).GetContent().GetSequence(), test.expectedSequence)
-			expectEqual(t, "committed outputs", s.tasks["job"].Checkpoint.GetOutputCount(), 0)
+			expectEqual(t, "cell of the fence", ledger.GetFencedInstance(s.tasks["job"]).GetCell(), task.Cell)
+			expectEqual(t, "sequence of the resume point", ledger.GetResumePoint(s.tasks["job"]).GetContent().GetSequence(), 1)
 		})
 	}
+}
+
+func TestRestoreKeepsTheClaimOfARolledBackCellIfItCannotUseTheEarlierResult(t *testing.T) {
+	s, task := newRestoredShard(t, 1)
+	checkpoint := withAncestry(newStoredCheckpoint(task, 1, 1, 1), 1, nil)
+	result := withAncestry(newStoredResult(task, 1, 2, 2, &pb.StoredExit{}), 1, nil)
+	claimed := withOutputs(withAncestry(newStoredCheckpoint(task, 2, 3, 2), 2, checkpoint), "staged")
+	claimed.Checkpoint.Ancestry.ClaimingCell = restoredCells[0]
+	s.sendInventory(restoredCells[0], &pb.InventoryReport{Versions: []*pb.StoredVersion{checkpoint, claimed}})
+	s.sendInventory(restoredCells[1], &pb.InventoryReport{Versions: []*pb.StoredVersion{checkpoint, result}})
+	s.sendInventory(restoredCells[2], &pb.InventoryReport{Versions: []*pb.StoredVersion{checkpoint}})
+
+	s.execute(newFinishCommand(true)) // The result has not been copied.
+
+	expectEqual(t, "sequence of the resume point", ledger.GetResumePoint(s.tasks["job"]).GetContent().GetSequence(), 3)
 }

@@ -22,13 +22,18 @@ func (p *Planner) recordSavedPoint(now int64, cellName string, point *ledgerpb.C
 // recordFencedPoint records point, which may be nil, if the named cell is one of the task's fenced instance.
 func (p *Planner) recordFencedPoint(now int64, id uint64, cellName string, point *ledgerpb.CheckpointReport) {
 	old := p.state.Task(id)
-	switch fenced := ledger.ViewFenceFrom(ledger.GetFencedInstance(old), cellName); {
-	case fenced == nil || !ledger.NeedsObject(old.Spec):
-	case p.state.MayAdoptData(old):
-		p.replicas.PostponePoint(id, fenced, point)
-	default:
+	if ledger.ViewFenceFrom(ledger.GetFencedInstance(old), cellName) != nil && ledger.NeedsObject(old.Spec) && !p.isLeftToInventories(old, cellName, point.GetCheckpoint()) {
 		p.commitPoint(now, old, cellName, point)
 	}
+}
+
+// isLeftToInventories reports whether only a restore's inventories decide point, which the named cell reports for the fenced task. A job's
+// record may name a point that the lost history has deleted. But no inventory has listed what the cell's present process has saved, after a
+// rollback of its disk, under an epoch that the backup has issued or granted.
+func (p *Planner) isLeftToInventories(task *ledgerpb.Task, cellName string, point *ledgerpb.Checkpoint) bool {
+	execution, cell := ledger.GetExecution(point), p.state.Cell(cellName)
+	mayBeUnlisted := cell != nil && execution.BootId == cell.Record.Agent.GetBootId() && execution.Epoch <= task.GrantedEpoch
+	return p.state.MayAdoptData(task) || !mayBeUnlisted && p.state.HasInventoriesOfEpoch(execution.Epoch)
 }
 
 func (p *Planner) commitPoint(now int64, old *ledgerpb.Task, cellName string, point *ledgerpb.CheckpointReport) {

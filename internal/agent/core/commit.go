@@ -202,7 +202,7 @@ func (j *job) describeCapture() *Operation {
 	}
 	operation := &Operation{
 		Kind: OperationCapture, Content: pending.content, Purpose: pending.purpose, WorkDone: pending.workDone, OutputCount: j.outputCount,
-		HasFailed: j.exit.GetExitCode() != 0 || j.exit.GetFailure() != "", Ancestry: pending.ancestry,
+		HasFailed: j.exit.GetExitCode() != 0 || j.exit.GetFailure() != "", Ancestry: pending.ancestry, UnacknowledgedOutputs: getListedOutputs(j.outputs),
 		// A version that answers a call of the job is verified whole, whatever its level.
 		IsPoint: pending.level != levelAcknowledged && pending.requestID <= j.answeredRequestID,
 	}
@@ -376,8 +376,21 @@ func (j *job) describeCommit() *ledgerpb.Checkpoint {
 	pending := j.commit
 	return &ledgerpb.Checkpoint{
 		Content: pending.content, WorkDone: pending.workDone, OutputCount: pending.outputCount, OutputsAheadCount: pending.outputsAheadCount,
-		NewOutputs: slices.Clip(j.outputs[max(0, len(j.outputs)-ledger.MaxListedOutputs):]), Ancestry: pending.ancestry,
+		NewOutputs: getListedOutputs(j.outputs), Ancestry: pending.ancestry,
 	}
+}
+
+// getListedOutputs returns the last of outputs, as many as a version lists.
+func getListedOutputs(outputs []*umbrav1.Output) []*umbrav1.Output {
+	return slices.Clip(outputs[max(0, len(outputs)-ledger.MaxListedOutputs):])
+}
+
+// ListLabelOutputs returns the Checkpoint.NewOutputs for the label of a capture that has staged added. A result is never a recovery point, and has none.
+func (o *Operation) ListLabelOutputs(added []*umbrav1.Output) []*umbrav1.Output {
+	if o.Purpose == PurposeResult {
+		return nil
+	}
+	return getListedOutputs(slices.Concat(o.UnacknowledgedOutputs, added))
 }
 
 // announceOutputs returns the staged outputs that no job event has named.

@@ -109,6 +109,8 @@ type Operation struct {
 	WorkDone int64
 	// OutputCount is the number of outputs that the task had staged before a capture.
 	OutputCount uint64
+	// UnacknowledgedOutputs are the last of those, which no acknowledged checkpoint has.
+	UnacknowledgedOutputs []*umbrav1.Output
 	// Ancestry is the Checkpoint.Ancestry of a capture.
 	Ancestry *ledgerpb.Ancestry
 	// PartCount, if it exceeds 1, has a capture copy its state along Cells in that many

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
@@ -16,6 +17,8 @@ type historyCache struct {
 	shardCellCount     uint32
 	cellCountTime      int64
 	discardedInstances []*ledgerpb.DiscardedInstance
+	// acknowledgedContents has, by id, the Object.Content of the last schedule before a reconciliation. It is not exported.
+	acknowledgedContents map[uint64]*ledgerpb.Content
 }
 
 // cacheHistory precedes the application of update.
@@ -23,12 +26,30 @@ func (c *Cell) cacheHistory(update *agentpb.ScheduleUpdate) {
 	h := &c.history
 	if update.Record.GetReconciliation() != ledgerpb.Reconciliation_RECONCILIATION_NONE {
 		h.discardedInstances = c.listDiscardedInstances()
+		if !c.isReconciling() {
+			h.acknowledgedContents = map[uint64]*ledgerpb.Content{}
+			for _, o := range c.store.objects {
+				h.acknowledgedContents[o.id] = o.record.GetContent()
+			}
+		}
 	}
 	h.notices = append(h.notices, h.listNewNotices(update)...)
 	h.notices = h.notices[max(0, len(h.notices)-ledger.MaxNoticesPerCell):]
 	if record := update.Record; record != nil &&
 		(record.Reconciliation == ledgerpb.Reconciliation_RECONCILIATION_NONE || ledger.ComparePublications(record.Telemetry, h.record.GetTelemetry()) > 0) {
 		h.record = record
+	}
+}
+
+// markAcknowledgedVersions sets IsAcknowledged in each of versions that a schedule has shown as acknowledged.
+func (h *historyCache) markAcknowledgedVersions(versions []*ledgerpb.StoredVersion) {
+	for index, version := range versions {
+		stored, acknowledged := version.GetCheckpoint().GetContent(), h.acknowledgedContents[version.GetObjectId()]
+		// A rolled-back disk can store other trees under the same version.
+		if ledger.HasData(acknowledged) && ledger.CompareVersions(stored, acknowledged) == 0 && bytes.Equal(stored.ResultTree, acknowledged.ResultTree) {
+			versions[index] = ledger.CopyMessage(version)
+			versions[index].IsAcknowledged = true
+		}
 	}
 }
 
@@ -77,5 +98,8 @@ func (c *Cell) ExportHistory() *ledgerpb.InventoryReport {
 
 // ImportHistory gives a cell without a schedule the result of an earlier process's ExportHistory.
 func (c *Cell) ImportHistory(exported *ledgerpb.InventoryReport) {
-	c.history = historyCache{exported.GetNotices(), exported.GetPreviousRecord(), exported.GetPreviousCellCount(), exported.GetCellCountTime(), exported.GetDiscardedInstances()}
+	c.history = historyCache{
+		notices: exported.GetNotices(), record: exported.GetPreviousRecord(), shardCellCount: exported.GetPreviousCellCount(),
+		cellCountTime: exported.GetCellCountTime(), discardedInstances: exported.GetDiscardedInstances(),
+	}
 }

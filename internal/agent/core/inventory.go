@@ -57,9 +57,9 @@ func (c *Cell) advanceInventory() (wakeAt int64) {
 	case c.now < v.retry.retryAt:
 		return v.retry.retryAt
 	case !v.isListed && slices.ContainsFunc(c.jobs.all, func(j *job) bool {
-		return j.task == nil && j.hasUnsavedLogs || c.hasFencedResult(j) || c.isOfferUnanswered(j)
+		return j.task == nil && j.hasUnsavedLogs || c.hasFencedResult(j) || c.isOfferUnanswered(j) || j.claim != nil && j.isLive()
 	}):
-		// The instance is being stopped, and then joins fencedInstances.
+		// The instance is being stopped, and then joins fencedInstances. One under a claim saves points until that is refused.
 	case !v.isListed && c.startResultFetch():
 	case !v.isListed:
 		v.isListing = true
@@ -67,7 +67,7 @@ func (c *Cell) advanceInventory() (wakeAt int64) {
 	default:
 		v.reportNumber = c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_Inventory{
 			Inventory: &ledgerpb.InventoryReport{
-				Versions: getFirstPart(v.unreported), Notices: getFirstPart(v.unreportedNotices), DiscardedInstances: getFirstPart(v.unreportedDiscards),
+				Versions: v.unreported[:v.countVersionsInPart()], Notices: getFirstPart(v.unreportedNotices), DiscardedInstances: getFirstPart(v.unreportedDiscards),
 				IsLast: v.isLastPart(), SensedLimit: &ledgerpb.LimitStep{Power: c.budget.reading.Power, Heat: c.budget.reading.Heat},
 				PreviousRecord: c.history.record, PreviousCellCount: c.history.shardCellCount, CellCountTime: c.history.cellCountTime,
 			},
@@ -83,7 +83,18 @@ func getFirstPart[Item any](items []Item) []Item {
 func dropFirstPart[Item any](items []Item) []Item { return items[len(getFirstPart(items)):] }
 
 func (v *inventory) isLastPart() bool {
-	return max(len(v.unreported), len(v.unreportedNotices), len(v.unreportedDiscards)) <= maxInventoryPartLength
+	return v.countVersionsInPart() == len(v.unreported) && max(len(v.unreportedNotices), len(v.unreportedDiscards)) <= maxInventoryPartLength
+}
+
+// countVersionsInPart returns how many of the unreported versions the next part has. Each listed output counts like a version.
+func (v *inventory) countVersionsInPart() int {
+	length := 0
+	for index, version := range v.unreported {
+		if length += 1 + len(version.GetCheckpoint().GetNewOutputs()); length > maxInventoryPartLength {
+			return index
+		}
+	}
+	return len(v.unreported)
 }
 
 func (c *Cell) completeListing(result Result) {
@@ -91,6 +102,7 @@ func (c *Cell) completeListing(result Result) {
 	v.isListing = false
 	v.isListed = result.Status == StatusOK
 	v.unreported = slices.Concat(result.Versions, v.fencedInstances)
+	c.history.markAcknowledgedVersions(v.unreported)
 	v.unreportedNotices, v.unreportedDiscards = c.history.notices, c.history.discardedInstances
 	if !v.isListed {
 		v.retry.recordFailure(c.now)
@@ -103,7 +115,7 @@ func (c *Cell) completeInventoryPart(isAccepted bool) {
 	v := &c.inventory
 	v.reportNumber = 0
 	if isAccepted && !v.isLastPart() {
-		v.unreported, v.unreportedNotices, v.unreportedDiscards = dropFirstPart(v.unreported), dropFirstPart(v.unreportedNotices), dropFirstPart(v.unreportedDiscards)
+		v.unreported, v.unreportedNotices, v.unreportedDiscards = v.unreported[v.countVersionsInPart():], dropFirstPart(v.unreportedNotices), dropFirstPart(v.unreportedDiscards)
 		return
 	}
 	v.isListed, v.unreported, v.unreportedNotices, v.unreportedDiscards = false, nil, nil, nil

@@ -274,7 +274,7 @@ func newLabel(capture *core.Operation, result core.Result) *ledgerpb.StoredVersi
 		ObjectId: capture.ID, Tenant: capture.Task.Tenant, RequestId: capture.Task.RequestId, Exit: exit, FailedDependencyMask: ledger.EncodeFailedDependencies(capture.Task.Spec),
 		Checkpoint: &ledgerpb.Checkpoint{
 			Content: result.Content, WorkDone: capture.WorkDone - result.UnsavedWork, OutputCount: capture.OutputCount + uint64(len(result.Outputs)), OutputsAheadCount: result.OutputsAheadCount,
-			Ancestry: capture.Ancestry,
+			Ancestry: capture.Ancestry, NewOutputs: capture.ListLabelOutputs(result.Outputs),
 		},
 	}
 }

@@ -42,6 +42,8 @@ func (l *ledgerChecker) checkCollection(old, task *ledgerpb.Task) {
 	c := l.cluster
 	if isCollecting(task) && task.Epoch != old.GetEpoch() {
 		c.counters["collecting instances"]++
+	}
+	if isCollecting(task) && task.Epoch != old.GetEpoch() && !l.collectsLostInstance(task) {
 		for _, earlier := range slices.Backward(l.revisions[task.Id]) {
 			if earlier.Status != ledgerpb.Status_STATUS_STARTED || isCollecting(earlier) || isDeliveringOffer(earlier) {
 				continue

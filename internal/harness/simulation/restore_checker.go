@@ -22,6 +22,16 @@ func (l *ledgerChecker) checkAdoption(old, task *ledgerpb.Task) {
 	}
 }
 
+// collectsLostInstance reports whether task collects, without a reservation, from an instance that the lost history has issued or granted to its cell
+// after the last one that the restored history has. That is then the last instance as far as this history can know.
+func (l *ledgerChecker) collectsLostInstance(task *ledgerpb.Task) bool {
+	own, epoch := l.listLastInstance(task.Id), task.FencedInstance.Epoch
+	return len(task.Reservation) == 0 && slices.ContainsFunc(l.lostRevisions[task.Id], func(lost *ledgerpb.Task) bool {
+		isIssued := lost.Cell == task.Cell && lost.Epoch == epoch || ledger.GetGrantedEpoch(lost, task.Cell) == epoch
+		return ledger.IsStarted(lost) && isIssued && (own == nil || own[0].Epoch < epoch)
+	})
+}
+
 // isReleasedByLostHistory reports whether the shard is reconciling, and the cell deletes its copy of content on the word of the lost history:
 // an acknowledgement there has replaced it, or the cell has yet to learn of the restore, and there it is no replica or the task has ended without that version.
 func (l *ledgerChecker) isReleasedByLostHistory(id uint64, content *ledgerpb.Content, cell string) bool {
@@ -64,7 +74,7 @@ func (l *ledgerChecker) checkRestoreEnd(transaction *ledgerpb.Transaction) {
 			l.committedDigests[digest] = true
 		}
 	}
-	l.lostRecords, l.lostRevisions, l.returnedHistory = nil, nil, nil
+	l.lostRecords, l.returnedHistory = nil, nil
 }
 
 // checkRestoredOutcome checks that task has ended as lost did, if that left a result or a cell has returned its cancellation.

@@ -14,9 +14,6 @@ import (
 // restartDuration is the milliseconds from a cell's return to the start of a job from its work.
 const restartDuration = 1_000
 
-// A restore raises every epoch to its time in Unix milliseconds.
-const firstRestoredEpoch = uint64(epochUnixNanoseconds / 1e6)
-
 // savedWorkChecker knows each success and each point that a cell has made durable, whether or not the ledger learns of it.
 // It checks that the ledger discards none of them that no fault has destroyed, and whose cell is connected or returns.
 type savedWorkChecker struct {
@@ -167,20 +164,13 @@ func (l *ledgerChecker) checkSavedWork() {
 	})
 }
 
-// restoreLossCounter counts the cases of the known issue restore-discards-unreplicated-work.
-const restoreLossCounter = "saved work lost in a restore"
-
 func (l *ledgerChecker) reportDiscard(work *savedWork, end *instanceEnd) {
-	spansRestore := end.task.Epoch > firstRestoredEpoch && work.epoch < firstRestoredEpoch
-	switch {
-	case l.mayRecompute(work, end):
+	if l.mayRecompute(work, end) {
 		l.cluster.counters["saved work recomputed: "+work.getKind()]++
-	case spansRestore && (work.version != nil || end.cells[work.cell.name].Liveness != ledgerpb.Liveness_LIVENESS_CONNECTED):
-		l.cluster.counters[restoreLossCounter]++
-	default:
-		l.cluster.Failf("saved work: %s has returned with the %s that it saved under epoch %d at %v, but at %v the ledger committed %v",
-			work.cell.name, work.getKind(), work.epoch, work.savedAt, end.committedAt, taskSummary{end.task})
+		return
 	}
+	l.cluster.Failf("saved work: %s has returned with the %s that it saved under epoch %d at %v, but at %v the ledger committed %v",
+		work.cell.name, work.getKind(), work.epoch, work.savedAt, end.committedAt, taskSummary{end.task})
 }
 
 // hasOtherHolder reports whether the work is a recorded point that the ledger has moved off its cell, as in a drain.

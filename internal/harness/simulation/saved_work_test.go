@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -92,7 +91,6 @@ func TestCellThatReportsLateKeepsItsSavedWork(t *testing.T) {
 		"rolled-back source and reset partner":   {WorkloadPipelines, 27, "p1-c0 has returned with the result that it saved under epoch 2"},
 		"undiagnosed, pipeline 5005":             {WorkloadPipelines, 5005, "p1-c2 has returned with the result that it saved under epoch 2"},
 		"undiagnosed, pipeline 5045":             {WorkloadPipelines, 5045, "p10-c1 has returned with the result that it saved under epoch 1"},
-		"undiagnosed, restore 5017":              {WorkloadRestores, 5017, "p0-c1 has returned with the result that it saved under epoch 1800000017438"},
 		"undiagnosed, restore 15100499":          {WorkloadRestores, 15100499, "p1-c1 has returned with the point that it saved under epoch 2"},
 		"undiagnosed, restore 15100717":          {WorkloadRestores, 15100717, "p0-c0 has returned with the point that it saved under epoch 1800000016787"},
 		"undiagnosed, gap 9601105":               {WorkloadGaps, 9601105, "p2-c1 has returned with the point that it saved under epoch 2"},
@@ -121,16 +119,4 @@ func TestPlatformThatIsLostAfterAGapKeepsItsPoints(t *testing.T) {
 	if violation := Run(WorkloadEviction, 467, nil).Err; violation != nil {
 		t.Fatal(violation)
 	}
-}
-
-// About one seed in 25 shows the bug, so the test does not depend on any one of them.
-func TestRestoreKeepsWorkThatHasOneCopy(t *testing.T) {
-	t.Parallel()
-	var violation error
-	for seed := uint64(1); violation == nil && seed <= 400; seed++ {
-		if count := Run(WorkloadRestores, seed, nil).Counters[restoreLossCounter]; count > 0 {
-			violation = fmt.Errorf("the restore of seed %d discards %d points or results", seed, count)
-		}
-	}
-	require.ExpectedFailure(t, "restore-discards-unreplicated-work", violation)
 }

@@ -2455,7 +2455,7 @@ func (x *TaskNotices) GetNotices() []*TaskNotice {
 type StoredVersion struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	ObjectId uint64                 `protobuf:"varint,1,opt,name=object_id,json=objectId,proto3" json:"object_id,omitempty"`
-	// content, work_done and output_count. content omits a tree that was released. Without
+	// The fields of the label. new_outputs may begin with acknowledged ones. content omits a tree that was released. Without
 	// any tree, it has the epoch of an instance that the restore has fenced, and whose logs the cell keeps.
 	Checkpoint *Checkpoint `protobuf:"bytes,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	// Empty for an artifact.
@@ -2471,8 +2471,10 @@ type StoredVersion struct {
 	FirstBlockerIds []uint64 `protobuf:"varint,12,rep,packed,name=first_blocker_ids,json=firstBlockerIds,proto3" json:"first_blocker_ids,omitempty"`
 	// The dependencies without which the instance ran; see ledger.EncodeFailedDependencies. Empty without a FailureTolerance, or if an agent that did not record it has captured the version.
 	FailedDependencyMask []byte `protobuf:"bytes,13,opt,name=failed_dependency_mask,json=failedDependencyMask,proto3" json:"failed_dependency_mask,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The cell's last schedule from before the restore had this version as Object.content.
+	IsAcknowledged bool `protobuf:"varint,14,opt,name=is_acknowledged,json=isAcknowledged,proto3" json:"is_acknowledged,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StoredVersion) Reset() {
@@ -2566,6 +2568,13 @@ func (x *StoredVersion) GetFailedDependencyMask() []byte {
 		return x.FailedDependencyMask
 	}
 	return nil
+}
+
+func (x *StoredVersion) GetIsAcknowledged() bool {
+	if x != nil {
+		return x.IsAcknowledged
+	}
+	return false
 }
 
 // StoredExit has the fields of an ExitReport that are stored with its result.
@@ -2744,8 +2753,10 @@ type ListedVersion struct {
 	Holders              []*Replica `protobuf:"bytes,3,rep,name=holders,proto3" json:"holders,omitempty"`
 	LastProducerId       uint64     `protobuf:"varint,4,opt,name=last_producer_id,json=lastProducerId,proto3" json:"last_producer_id,omitempty"`
 	FailedDependencyMask []byte     `protobuf:"bytes,5,opt,name=failed_dependency_mask,json=failedDependencyMask,proto3" json:"failed_dependency_mask,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// A holder has set StoredVersion.is_acknowledged.
+	IsAcknowledged bool `protobuf:"varint,6,opt,name=is_acknowledged,json=isAcknowledged,proto3" json:"is_acknowledged,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListedVersion) Reset() {
@@ -2811,6 +2822,13 @@ func (x *ListedVersion) GetFailedDependencyMask() []byte {
 		return x.FailedDependencyMask
 	}
 	return nil
+}
+
+func (x *ListedVersion) GetIsAcknowledged() bool {
+	if x != nil {
+		return x.IsAcknowledged
+	}
+	return false
 }
 
 // DrawReport replaces Task.needed_power.
@@ -3063,7 +3081,7 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\vfinished_at\x18\f \x01(\x03R\n" +
 	"finishedAt\"A\n" +
 	"\vTaskNotices\x122\n" +
-	"\anotices\x18\x01 \x03(\v2\x18.umbra.ledger.TaskNoticeR\anotices\"\xff\x02\n" +
+	"\anotices\x18\x01 \x03(\v2\x18.umbra.ledger.TaskNoticeR\anotices\"\xa8\x03\n" +
 	"\rStoredVersion\x12\x1b\n" +
 	"\tobject_id\x18\x01 \x01(\x04R\bobjectId\x128\n" +
 	"\n" +
@@ -3076,7 +3094,8 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x10last_producer_id\x18\x06 \x01(\x04R\x0elastProducerId\x12&\n" +
 	"\x0flast_blocker_id\x18\a \x01(\x04R\rlastBlockerId\x12*\n" +
 	"\x11first_blocker_ids\x18\f \x03(\x04R\x0ffirstBlockerIds\x124\n" +
-	"\x16failed_dependency_mask\x18\r \x01(\fR\x14failedDependencyMask\"\xcc\x02\n" +
+	"\x16failed_dependency_mask\x18\r \x01(\fR\x14failedDependencyMask\x12'\n" +
+	"\x0fis_acknowledged\x18\x0e \x01(\bR\x0eisAcknowledged\"\xcc\x02\n" +
 	"\n" +
 	"StoredExit\x12\x1b\n" +
 	"\texit_code\x18\x01 \x01(\x05R\bexitCode\x12\x18\n" +
@@ -3091,7 +3110,7 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x17suspected_restart_count\x18\t \x01(\rR\x15suspectedRestartCount\"\x87\x01\n" +
 	"\x0eListedVersions\x127\n" +
 	"\bversions\x18\x01 \x03(\v2\x1b.umbra.ledger.ListedVersionR\bversions\x12<\n" +
-	"\funsaved_logs\x18\x03 \x03(\v2\x19.umbra.ledger.UnsavedLogsR\vunsavedLogs\"\x88\x02\n" +
+	"\funsaved_logs\x18\x03 \x03(\v2\x19.umbra.ledger.UnsavedLogsR\vunsavedLogs\"\xb1\x02\n" +
 	"\rListedVersion\x128\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x18.umbra.ledger.CheckpointR\n" +
@@ -3099,7 +3118,8 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x04exit\x18\x02 \x01(\v2\x18.umbra.ledger.StoredExitR\x04exit\x12/\n" +
 	"\aholders\x18\x03 \x03(\v2\x15.umbra.ledger.ReplicaR\aholders\x12(\n" +
 	"\x10last_producer_id\x18\x04 \x01(\x04R\x0elastProducerId\x124\n" +
-	"\x16failed_dependency_mask\x18\x05 \x01(\fR\x14failedDependencyMask\"c\n" +
+	"\x16failed_dependency_mask\x18\x05 \x01(\fR\x14failedDependencyMask\x12'\n" +
+	"\x0fis_acknowledged\x18\x06 \x01(\bR\x0eisAcknowledged\"c\n" +
 	"\n" +
 	"DrawReport\x122\n" +
 	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\x12!\n" +

@@ -2453,6 +2453,16 @@ func (m *StoredVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsAcknowledged {
+		i--
+		if m.IsAcknowledged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if len(m.FailedDependencyMask) > 0 {
 		i -= len(m.FailedDependencyMask)
 		copy(dAtA[i:], m.FailedDependencyMask)
@@ -3704,6 +3714,9 @@ func (m *StoredVersion) SizeVT() (n int) {
 	l = len(m.FailedDependencyMask)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsAcknowledged {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9347,6 +9360,26 @@ func (m *StoredVersion) UnmarshalVT(dAtA []byte) error {
 				m.FailedDependencyMask = []byte{}
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAcknowledged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAcknowledged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -14,12 +16,12 @@ import (
 )
 
 // The cells hold acknowledged versions, and also recovery points, partial transfers and the results of retried
-// attempts. Nothing on a disk says which is which, but two facts do: every version after the last acknowledged
-// one contains its outputs, and a cell that learns of an acknowledgement deletes the earlier versions.
+// attempts. A holder that has seen an acknowledgement says so, unless its agent has restarted since. Otherwise two facts help: every
+// version after the last acknowledged one contains its outputs, and a cell that learns of an acknowledgement deletes the earlier versions.
 
 // adoptListedVersions lets each restored task continue from, or end with, one of its listed versions. It may be repeated.
 func (m *Manager) adoptListedVersions(now int64, report *umbrav1.RestoreReport) error {
-	if err := m.repeatUpdates(now); err != nil {
+	if err := m.repeatUpdates(now, true); err != nil {
 		return err
 	}
 	// A stage follows its producers, whose ids are lower.
@@ -28,13 +30,34 @@ func (m *Manager) adoptListedVersions(now int64, report *umbrav1.RestoreReport) 
 	for _, setting := range settings {
 		if task := m.findListedTask(setting); task != nil {
 			listed := decodeListedVersions(setting)
-			versions := m.listHeldVersions(task, listed)
+			if err := m.finishReadProducers(now, listed, report); err != nil {
+				return err
+			}
+			versions := m.listHeldVersions(task, m.omitUnusableResults(task, listed))
 			if err := cmp.Or(m.adoptUnsavedLogs(now, task, listed.UnsavedLogs), m.adoptVersions(now, task, versions, report), m.adoptFailedAttempts(now, task.Id, listed.UnsavedLogs, versions)); err != nil {
 				return err
 			}
 		}
 	}
-	return m.repeatCancellations(now, report)
+	// An update can reject a task without data, so it follows the stages that may show that task's success.
+	return cmp.Or(m.repeatUpdates(now, false), m.repeatCancellations(now, report))
+}
+
+// omitUnusableResults returns listed without the newest successes that the task can neither adopt nor collect.
+// They would otherwise keep it from the versions of another branch.
+func (m *Manager) omitUnusableResults(task *ledgerpb.Task, listed *ledgerpb.ListedVersions) *ledgerpb.ListedVersions {
+	candidates, final := m.listCandidates(task, m.listHeldVersions(task, proto.CloneOf(listed)))
+	if final.GetExit() == nil || isFailure(final.Exit) || final == m.chooseCheckpoint(task, candidates, m.countLostCopies) {
+		return listed
+	}
+	fenced := ledger.GetFencedInstance(task)
+	if fenced.GetHasExited() && ledger.MayCollect(task, fenced.Cell, final.Checkpoint.Content.Epoch) {
+		return listed
+	}
+	remaining := slices.DeleteFunc(slices.Clone(listed.Versions), func(version *ledgerpb.ListedVersion) bool {
+		return ledger.CompareVersions(version.Checkpoint.Content, final.Checkpoint.Content) == 0
+	})
+	return m.omitUnusableResults(task, &ledgerpb.ListedVersions{Versions: remaining, UnsavedLogs: listed.UnsavedLogs})
 }
 
 func hasEpoch(all []*ledgerpb.UnsavedLogs, epoch uint64) bool {
@@ -93,7 +116,7 @@ func (m *Manager) listHeldVersions(task *ledgerpb.Task, listed *ledgerpb.ListedV
 		// A fence alone does not discard the success of the backup's last instance.
 		isCollectable := index == len(listed.Versions)-1 && content.Epoch == ledger.GetLastVersion(task).GetEpoch() &&
 			version.Exit.GetExitCode() == 0 && version.Exit.GetFailure() == ""
-		isAcknowledged := ledger.CompareVersions(content, cancellation.GetLastVersion()) == 0 || ledger.CompareVersions(content, requeue.GetLastVersion()) == 0
+		isAcknowledged := version.IsAcknowledged || ledger.CompareVersions(content, cancellation.GetLastVersion()) == 0 || ledger.CompareVersions(content, requeue.GetLastVersion()) == 0
 		if version.Exit != nil && hasEpoch(listed.UnsavedLogs, content.Epoch) && !isAcknowledged && !isCollectable ||
 			cancellation != nil && ledger.CompareVersions(content, cancellation.LastVersion) > 0 {
 			continue
@@ -130,7 +153,7 @@ func (m *Manager) adoptVersions(now int64, old *ledgerpb.Task, versions []*ledge
 		return m.committer.Commit(transaction)
 	}
 	for _, version := range candidates {
-		if ledger.CompareVersions(version.Checkpoint.Content, ledger.GetLastVersion(task)) > 0 && m.canBePoint(version, task.Checkpoint) {
+		if ledger.CompareVersions(version.Checkpoint.Content, ledger.GetLastVersion(task)) > 0 {
 			m.adoptPoint(now, task, object, version)
 		}
 	}
@@ -224,7 +247,18 @@ func isUnacknowledged(version, earlier *ledgerpb.ListedVersion, unlistedDiskCoun
 // countUnlistedDisks counts the disks that may have had a copy of version.
 // Replaced disks do not count if no holder of version is connected, since its adoption would then leave the earlier outputs without a copy.
 func (m *Manager) countUnlistedDisks(version *ledgerpb.ListedVersion) uint64 {
-	return m.countMissingDisks(slices.ContainsFunc(version.Holders, func(holder *ledgerpb.Replica) bool { return lifecycle.IsConnected(m.state, holder.Cell) }))
+	if slices.ContainsFunc(version.Holders, func(holder *ledgerpb.Replica) bool { return lifecycle.IsConnected(m.state, holder.Cell) }) {
+		return m.countLostCopies(version)
+	}
+	return m.countMissingDisks(false)
+}
+
+// countLostCopies is countUnlistedDisks for a version with a connected holder.
+func (m *Manager) countLostCopies(version *ledgerpb.ListedVersion) uint64 {
+	if version.IsAcknowledged {
+		return ledger.RequiredCopies
+	}
+	return m.countMissingDisks(true)
 }
 
 // findAwaitedHolder returns a task, among those whose versions settings list, that would adopt another version if the named cell were connected, or nil.
@@ -238,7 +272,7 @@ func (m *Manager) findAwaitedHolder(settings []*ledgerpb.Setting) (_ *ledgerpb.T
 		if len(candidates) == 0 {
 			continue
 		}
-		version := m.chooseCheckpoint(task, candidates, func(*ledgerpb.ListedVersion) uint64 { return m.countMissingDisks(true) })
+		version := m.chooseCheckpoint(task, candidates, m.countLostCopies)
 		if version != nil && version != m.chooseCheckpoint(task, candidates, m.countUnlistedDisks) {
 			return task, version.Holders[0].Cell
 		}
@@ -261,16 +295,26 @@ func (m *Manager) countMissingDisks(includesReplaced bool) (count uint64) {
 	return max(1, count)
 }
 
-// canBePoint reports whether version can be a recovery point after checkpoint, which may be nil.
-// A point must list the outputs that it adds, and an inventory has only their count.
+// describePoint returns version as a recovery point after checkpoint, which may be nil. It returns nil if version is a
+// result, is of another branch, or does not list the outputs that it adds, as in a label from before release 0.5.0.
+func describePoint(version *ledgerpb.ListedVersion, checkpoint *ledgerpb.Checkpoint) *ledgerpb.Checkpoint {
+	point := ledger.CopyMessage(version.Checkpoint)
+	ledger.TrimNewOutputs(point, checkpoint)
+	if version.Exit != nil || len(point.Content.StateTree) == 0 || !ledger.ListsNewOutputs(point, checkpoint) || !ledger.ContinuesCheckpoint(point, checkpoint) {
+		return nil
+	}
+	return point
+}
+
+// canBePoint reports whether version can be a recovery point after checkpoint, which may be nil, even if it was acknowledged. It then adds no output.
 func (m *Manager) canBePoint(version *ledgerpb.ListedVersion, checkpoint *ledgerpb.Checkpoint) bool {
-	return version.Exit == nil && len(version.Checkpoint.Content.StateTree) > 0 && version.Checkpoint.OutputCount == checkpoint.GetOutputCount() &&
-		ledger.ContinuesCheckpoint(version.Checkpoint, checkpoint)
+	return version.Checkpoint.OutputCount == checkpoint.GetOutputCount() && describePoint(version, checkpoint) != nil
 }
 
 // adoptCheckpoint makes version the checkpoint of task, a new record, and the content of object, a mutable record.
 func (m *Manager) adoptCheckpoint(now int64, task *ledgerpb.Task, object *ledgerpb.Object, version *ledgerpb.ListedVersion) {
-	checkpoint, points := version.Checkpoint, ledger.GetPoints(task)
+	checkpoint, points := ledger.CopyMessage(version.Checkpoint), ledger.GetPoints(task)
+	checkpoint.NewOutputs = nil
 	if ledger.CompareVersions(checkpoint.Content, object.Content) > 0 {
 		for _, replica := range object.Replicas {
 			replica.Verified = false
@@ -286,15 +330,18 @@ func (m *Manager) adoptCheckpoint(now int64, task *ledgerpb.Task, object *ledger
 	}
 	lifecycle.TruncatePoints(task, 0)
 	for _, point := range points {
-		if ledger.CompareVersions(point.Content, checkpoint.Content) > 0 && ledger.ListsNewOutputs(point, checkpoint) && ledger.ContinuesCheckpoint(point, checkpoint) {
-			task.Recovery.Points = append(task.Recovery.Points, point)
+		if kept := describePoint(&ledgerpb.ListedVersion{Checkpoint: point}, checkpoint); kept != nil && ledger.CompareVersions(point.Content, checkpoint.Content) > 0 {
+			task.Recovery.Points = append(task.Recovery.Points, kept)
 		}
 	}
 }
 
-// adoptPoint makes version the last recovery point of task, a new record, if a holder is or can become a replica of object.
+// adoptPoint makes version the last recovery point of task, a new record, if it can be one, and a holder is or can become a replica of object.
 func (m *Manager) adoptPoint(now int64, task *ledgerpb.Task, object *ledgerpb.Object, version *ledgerpb.ListedVersion) {
-	point := version.Checkpoint
+	point := describePoint(version, task.Checkpoint)
+	if point == nil {
+		return
+	}
 	for _, holder := range version.Holders {
 		if cell := m.state.Cell(holder.Cell); ledger.FindReplica(object, cell.Name) != nil || object.ReservedBytes <= cell.GetVacancy().Get(timeline.Storage) {
 			m.DesignateReplica(object, cell.Record).Point = point.Content

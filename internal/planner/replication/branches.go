@@ -16,7 +16,8 @@ func (m *Manager) omitForeignVersions(task *ledgerpb.Task, versions []*ledgerpb.
 	versions = slices.DeleteFunc(versions, func(version *ledgerpb.ListedVersion) bool {
 		checkpoint := version.Checkpoint
 		// A blocked stage copies nothing. So the producers of a copied version had succeeded, even if the restore has lost their results.
-		if checkpoint.Ancestry != nil && len(version.Holders) >= min(2, m.state.CellCount()) && !m.state.ContradictsProducers(checkpoint) && !m.hasCancelledProducer(checkpoint) {
+		isCopied := version.IsAcknowledged || len(version.Holders) >= min(2, m.state.CellCount())
+		if checkpoint.Ancestry != nil && isCopied && !m.state.ContradictsProducers(checkpoint) && !m.hasCancelledProducer(checkpoint) {
 			checkpoint.Ancestry.ProducerResults = nil
 		}
 		return ledger.CompareVersions(checkpoint.Content, task.Checkpoint.GetContent()) != 0 && !m.state.MayFollow(task, task.Checkpoint, checkpoint)
@@ -36,13 +37,13 @@ func (m *Manager) hasCancelledProducer(version *ledgerpb.Checkpoint) bool {
 // of another branch may have been acknowledged. Rollbacks may have left one copy of that, but not on the claiming cell.
 func (m *Manager) isRefutedClaim(task *ledgerpb.Task, claimed *ledgerpb.ListedVersion, versions []*ledgerpb.ListedVersion) bool {
 	cellName := claimed.Checkpoint.Ancestry.GetClaimingCell()
-	if cellName == "" || showsAdoption(claimed, versions) {
+	if cellName == "" || claimed.IsAcknowledged || showsAdoption(claimed, versions) {
 		return false
 	}
 	return slices.ContainsFunc(versions[:slices.Index(versions, claimed)], func(earlier *ledgerpb.ListedVersion) bool {
 		isCopied := slices.ContainsFunc(earlier.Holders, func(holder *ledgerpb.Replica) bool { return holder.Cell != cellName })
 		isRetried := isFailure(earlier.Exit) && (!isClassifiable(earlier) || !m.classifyResult(task, earlier).IsFinal())
-		return isCopied && !isRetried && !ledger.ContinuesCheckpoint(claimed.Checkpoint, earlier.Checkpoint)
+		return (earlier.IsAcknowledged || isCopied && !isRetried) && !ledger.ContinuesCheckpoint(claimed.Checkpoint, earlier.Checkpoint)
 	})
 }
 

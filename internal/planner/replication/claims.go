@@ -32,9 +32,7 @@ func (m *Manager) AddClaimedPoint(transaction *ledgerpb.Transaction, task *ledge
 	}
 	// The cell may have missed the last acknowledgement, whose outputs the version then lists again.
 	point, report = ledger.CopyMessage(point), ledger.CopyMessage(report)
-	if addedCount := point.OutputCount - task.Checkpoint.GetOutputCount(); addedCount < uint64(len(point.NewOutputs)) {
-		point.NewOutputs = point.NewOutputs[uint64(len(point.NewOutputs))-addedCount:]
-	}
+	ledger.TrimNewOutputs(point, task.Checkpoint)
 	report.Checkpoint, report.MoveAttempt = point, 0
 	if !ledger.NeedsObject(task.Spec) {
 		return !ledger.HasData(point.Content) && m.AddCheckpoint(transaction, task, point, nil) == nil

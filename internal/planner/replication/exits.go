@@ -48,7 +48,7 @@ func (m *Manager) classifyResult(task *ledgerpb.Task, result *ledgerpb.ListedVer
 
 // isSuperseded reports whether the task goes on without result, a version that shows the end of an attempt. earlier holds the versions before it.
 func (m *Manager) isSuperseded(task *ledgerpb.Task, result *ledgerpb.ListedVersion, earlier []*ledgerpb.ListedVersion) bool {
-	if m.hasReplacedCheckpoint(task, result, earlier) {
+	if result.IsAcknowledged || m.hasReplacedCheckpoint(task, result, earlier) {
 		return false
 	}
 	if !isClassifiable(result) {

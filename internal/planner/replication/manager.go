@@ -62,8 +62,6 @@ type Manager struct {
 	lossDeadlines map[uint64]int64
 	// penalizedUntil holds the cells that recently failed a transfer. It is local to one term of leadership.
 	penalizedUntil map[string]int64
-	// postponedPoints is indexed by task id.
-	postponedPoints map[uint64]PostponedPoint
 }
 
 // NewManager returns a manager that has observed no record.

@@ -136,10 +136,10 @@ func (m *Manager) findCancellation(task *ledgerpb.Task) *ledgerpb.TaskNotice {
 	return notice
 }
 
-// repeatUpdates gives each live task the merge of its updates and requeues.
-func (m *Manager) repeatUpdates(now int64) error {
+// repeatUpdates gives each live task for which ledger.NeedsObject equals hasData the merge of its updates and requeues.
+func (m *Manager) repeatUpdates(now int64, hasData bool) error {
 	for _, id := range m.listTasksWithNotices() {
-		if task := m.state.Task(id); task != nil {
+		if task := m.state.Task(id); task != nil && ledger.NeedsObject(task.Spec) == hasData {
 			if err := m.planner.RepeatLostUpdates(now, task, m.MergeNotices(task)); err != nil {
 				return err
 			}

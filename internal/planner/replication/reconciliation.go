@@ -178,6 +178,7 @@ func addHolder(listed *ledgerpb.ListedVersions, task *ledgerpb.Task, version *le
 		})
 	}
 	entry := listed.Versions[index]
+	entry.IsAcknowledged = entry.IsAcknowledged || version.IsAcknowledged
 	// A cell releases a state tree only when its task has finished, of which the other cells may not have learned.
 	if len(content.StateTree) == 0 {
 		entry.Checkpoint = version.Checkpoint

@@ -106,12 +106,7 @@ func PlanRestore(state *ledger.State, now int64, platforms []string) []*ledgerpb
 		for _, task := range tasks {
 			restored := restoreTask(state, lost, task)
 			restored.Epoch = max(restored.Epoch, policy.EpochFloor)
-			// The restore is a fence like any other, so the task may still collect the result of its last instance.
-			if restored.FencedInstance = lifecycle.DescribeFence(lost.start, task); restored.FencedInstance != nil && !ledger.IsBlocked(task) {
-				restored.FencedInstance.TaskEpoch = restored.Epoch
-			} else {
-				restored.FencedInstance = nil
-			}
+			restored.FencedInstance = describeRestoredFence(lost, task, restored)
 			transaction.Tasks = append(transaction.Tasks, restored)
 			if old := state.Object(task.Id); old != nil && ledger.IsStarted(task) && task.Spec.Exec != nil {
 				object := proto.CloneOf(old)
@@ -126,6 +121,23 @@ func PlanRestore(state *ledger.State, now int64, platforms []string) []*ledgerpb
 	transaction.Policy = policy
 	transaction.Settings = []*ledgerpb.Setting{encodeSetting(transaction, ledger.RestoreReportKey, report)}
 	return transactions
+}
+
+// describeRestoredFence returns the FencedInstance of restored, which follows old, or nil. The restore is a fence like any other: the task
+// may still collect the result of its last instance, and if that was dispatched, it waits for its cells as for one that is lost since a gap.
+func describeRestoredFence(lost lostPeriod, old, restored *ledgerpb.Task) *ledgerpb.FencedInstance {
+	fenced := lifecycle.DescribeFence(lost.start, old)
+	if fenced == nil || ledger.IsBlocked(old) {
+		return nil
+	}
+	fenced.TaskEpoch = restored.Epoch
+	if resumePoint := ledger.GetResumePoint(restored); ledger.GetDispatch(old) != nil {
+		runTime := (ledger.ComputeTotalWork(restored) - resumePoint.GetWorkDone()) / restored.Spec.Power
+		fenced.WaitUntil = lost.end + ComputeResetWait(runTime, lifecycle.ComputeRestartExpiry(restored, resumePoint)-lost.end)
+		// The lost history may have granted it power until then, and a disk from that history can still use the grant.
+		fenced.StoppedAt = max(fenced.StoppedAt, old.Spec.Deadline)
+	}
+	return fenced
 }
 
 // pauseExpiry makes transaction, the first of a restore, keep the backup's finished tasks. A cell may show that one was requeued before it expired.

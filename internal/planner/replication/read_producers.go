@@ -1,0 +1,43 @@
+package replication
+
+import (
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+)
+
+// No inventory lists the result of a task without data. But a cell starts a stage on board only after the success of its
+// producers, so a version of that stage shows their success, and that of the tasks that they have waited for.
+
+// finishReadProducers lets each live producer without data succeed, if one of listed has begun behind it.
+func (m *Manager) finishReadProducers(now int64, listed *ledgerpb.ListedVersions, report *umbrav1.RestoreReport) error {
+	for _, version := range listed.Versions {
+		for _, read := range version.Checkpoint.Ancestry.GetProducerResults() {
+			if err := m.finishProducer(now, read.TaskId, report); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// finishProducer does so for the task with the given id, unless it was cancelled, has been dispatched as a stage since, or has a dependency that still blocks it.
+func (m *Manager) finishProducer(now int64, id uint64, report *umbrav1.RestoreReport) error {
+	old := m.state.Task(id)
+	if old == nil || ledger.NeedsObject(old.Spec) || !m.state.PredatesRestore(id) || m.findCancellation(old) != nil || ledger.IsBlocked(old) && ledger.IsStarted(old) {
+		return nil
+	}
+	for _, blockerID := range old.Spec.Pipeline.GetBlockerIds() {
+		err := m.finishProducer(now, blockerID, report)
+		if err != nil || m.state.HasTask(blockerID) || m.state.HasFailureMarker(blockerID) && old.Spec.Pipeline.Tolerance == nil {
+			return err
+		}
+	}
+	task := lifecycle.CopyTask(old)
+	ledger.SetAmendment(task, m.MergeNotices(task).Amendment)
+	task.WorkDone = ledger.ComputeTotalWork(task)
+	m.adoptOutcome(now, task, &ledgerpb.StoredExit{ExitedAt: min(now, task.Spec.Deadline)})
+	report.EndedTasks = append(report.EndedTasks, toTaskName(task))
+	return m.committer.CommitTasks(now, task)
+}

@@ -1,0 +1,85 @@
+package planner
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// offerResult reports the end of a fenced instance, and returns the refusal.
+func (s *testShard) offerResult(cell string, taskID, epoch uint64) pb.Refusal {
+	offer := &pb.Report{Cell: cell, Kind: &pb.Report_JobEnd{JobEnd: &pb.JobEndReport{Instance: &pb.Instance{TaskId: taskID, Epoch: epoch}}}}
+	return s.tryCommand(&pb.Command{Kind: &pb.Command_Report{Report: offer}}).Refusal
+}
+
+func TestRestoreCollectsTheResultOfAnInstanceThatTheBackupLacks(t *testing.T) {
+	s := newTestShard(t, len(restoredCells), 1)
+	task := s.submit("job", 100, minute, 10*hour, asProgram, onCell(restoredCells[1]))
+	s.restore(minute)
+	expectEqual(t, "refusal of the offer", s.offerResult(restoredCells[0], task.Id, 3), pb.Refusal_REFUSAL_CONFLICT)
+	expectEqual(t, "refusal of an earlier instance", s.offerResult(restoredCells[2], task.Id, 2), pb.Refusal_REFUSAL_STALE_EPOCH)
+	s.sendInventories(newStoredCheckpoint(task, 1, 1, 1), newStoredResult(task, 3, 2, 2, &pb.StoredExit{}))
+
+	s.execute(newFinishCommand(true))
+
+	expectEqual(t, "is collecting", ledger.IsCollecting(s.tasks["job"]), true)
+	expectEqual(t, "cell", s.tasks["job"].Cell, restoredCells[0])
+}
+
+func TestRestoreKeepsAStageThatRanBehindProducersWithoutData(t *testing.T) {
+	s := newTestShard(t, len(restoredCells), 1)
+	s.submit("first", 100, minute, 10*hour, dependingOn())
+	second := s.submit("second", 100, minute, 10*hour, dependingOn("first"))
+	stage := s.submit("stage", 100, minute, 10*hour, asProgram, dependingOn("second"))
+	s.restore(minute)
+	result := withAncestry(newStoredResult(stage, 1, 1, 1, &pb.StoredExit{}), 1, nil)
+	result.Checkpoint.Ancestry.ProducerResults = []*pb.ProducerResult{{TaskId: second.Id}}
+
+	s.sendInventories(nil, result)
+
+	for _, name := range []string{"first", "second", "stage"} {
+		s.expectStatus(name, pb.Status_STATUS_SUCCEEDED)
+	}
+}
+
+func TestRestoredTaskWithoutDataAwaitsTheCellOfItsDispatch(t *testing.T) {
+	s := newTestShard(t, len(restoredCells), 1)
+	s.setLinkPlanSetting(&pb.LinkPlan{Platform: "p0", GroundLink: []*pb.LinkStep{{Start: s.now + 20*second}, {Start: s.now + 120*second, BitsPerSecond: 1e9}}})
+	s.publish("p1-c0", 10)
+	s.publish("p2-c0", 10)
+	s.submit("job", 100, minute, 10*hour)
+	s.advance(19 * second)
+	task := s.tasks["job"]
+	expectEqual(t, "epoch of the dispatch", ledger.GetDispatch(task).GetEpoch(), 1)
+	s.restore(minute)
+
+	s.sendInventory("p1-c0", &pb.InventoryReport{})
+	s.publish("p1-c0", 2000)
+	s.advanceHearing(second, "p1-c0")
+	s.expectStatus("job", pb.Status_STATUS_PENDING)
+
+	s.offerResult(task.Cell, task.Id, task.Epoch)
+	expectEqual(t, "is collecting", ledger.IsCollecting(s.tasks["job"]), true)
+}
+
+func TestRestoreKeepsTheSuccessOfARolledBackCellOverAnUnacknowledgedFailure(t *testing.T) {
+	s, task := newRestoredShard(t, 1)
+	// The failure was copied and never reported. Its cell then returned on an earlier disk, and ran the job again under its grant.
+	failure := withAncestry(newStoredResult(task, 1, 1, 1, &pb.StoredExit{AttemptNumber: 1, ExitCode: 1}), 1, nil)
+	success := withAncestry(newStoredResult(task, 2, 9, 1, &pb.StoredExit{AttemptNumber: 1}), 2, nil)
+	success.Checkpoint.Ancestry.ClaimingCell = restoredCells[0]
+
+	s.sendInventory(restoredCells[0], &pb.InventoryReport{Versions: []*pb.StoredVersion{success}})
+	for _, cell := range restoredCells[1:] {
+		s.sendInventory(cell, &pb.InventoryReport{Versions: []*pb.StoredVersion{failure}})
+	}
+
+	var violation error
+	if status := s.tasks["job"].Status; status != pb.Status_STATUS_SUCCEEDED {
+		violation = fmt.Errorf("status = %v, expected the success", status)
+	}
+	require.ExpectedFailure(t, "restore-discards-unreplicated-work", violation)
+}
