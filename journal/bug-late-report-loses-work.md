@@ -13,11 +13,28 @@
 
 **Tests.** `TestTaskOfAPlatformThatIsLostAfterAGapWaitsForItsPoint` and `TestRejectionAwaitsAnExitThatASlowLinkMayBeCarrying`, and the seeds 467 and 44 in `saved_work_test.go`.
 
-**Open**, as `late-report-loses-work` in `TestCellThatReportsLateKeepsItsSavedWork`.
+## Thirty more seeds
 
-- Fleet 895 now runs further. The last heartbeat of a cell arrives at 12.3 s, and its slow link gives it a timeout of 4.9 s. A drain at 13.4 s fences a dispatched task, since `HasNotBegun` trusts a cell that is
-  still connected. The cell never learns of that, and runs the job from 13.9 s to 14.4 s. At 15.9 s the task starts again on that same cell. An attempt to await a fenced cell that has not reported
-  failed, because it counts as having reported until its timeout. The restart would have to await an acknowledgement of the fence, which delays every restart by a round trip. That is untried.
-- Pipelines 27. A source hands a job off, is rolled back, and finishes the job under its own grant. Its partner is reset. At contact the partner's lost claim is decided at once, and the task
-  is rejected after its deadline, although the source's contact report lists the job as ended. The ledger would have to collect from a cell whose handoff it has seen. No fix was tried.
-- Pipelines 5005, 5045, 5243 and 5292, restores 5017, 15100499 and 15100717, gaps 9601105 and fleet 9600141 break the same rule. Their causes are not established, and may differ from these two.
+Sweeps kept finding about one such seed in 600. Thirty of them had the causes below. Each has a test that needs no seed, and that fails without its fix.
+
+| Cause | Seeds | Fix | Test |
+| --- | --- | --- | --- |
+| A drain or a preemption recalled a dispatched job from a cell that had just lost contact, and still counted as connected. The fence released its replica, and nothing awaited the cell, which ran the job. | Fleet 895, 9600141, 81001156, 81001632, 81001923; pipelines 77000081, 77000337, 77000439; ground 81001589, 81001933 | A recall is a stop, like an eviction: the epoch lasts until the cell answers. | `TestCellThatMissesARecallCommitsItsResult` |
+| The same for a stage behind a postponed producer. Its fence left no record at all. | Pipelines 5243, 77000021, 77000229 | The same | `TestCellThatMissesTheRecallOfItsStagesCommitsTheirResults` |
+| The registration of a dead process arrived at contact, and restarted a job that a later process had continued or finished. | Gaps 9601105, 81000569; restores 15100717, 77000056; eviction 81000522 | A registration only marks a dispatch as unresolved, with or without a partner. The cell's claim or release decides. | `TestLateRegistrationOfAnEarlierProcessVoidsNoClaim` |
+| A partner's lost claim was decided at once, although the source had been rolled back and had finished the job. | Pipelines 27, 5005; fleet 81000299; ground 81000643 | Such a claim is not adopted before the source has reported, so the fence names both cells. If the source's claim has had to wait, the task asks it for a result first. | `TestLostClaimOfAPartnerKeepsTheResultOfARolledBackCell` |
+| Only a dispatch waited for a cell that did not return from a gap. | Pipelines 5045, 5292, 77000015; eviction 81000996, 81001961 | Every fence sets the wait. | `TestJobWithoutADispatchWaitsForACellThatIsLostAfterAGap` |
+| That wait counted only the work since a point on the silent cell itself. | Restores 5017 | It counts from the last version on another platform. | The same |
+| A claim from an obsolete point was refused together with its last point. | Restores 15100499 | One function restarts from any claim that is not adopted. | `TestClaimFromAnObsoletePointKeepsItsLastPoint` |
+| A step of the clocks by an hour used up the 5 minutes for a lost cell. | Fleet 81000168 | `Cell.lost_at` follows the step. | `TestClockStepDoesNotEndTheWaitForALostCell` |
+| A registration lists claims like results. The task collected from a cell that had none, and then forgot its fence, and with it the partner's result. | Several of the first row | Only the contact report starts a collection. | `TestRetainedClaimIsNotTakenForAResult` |
+| A deadline was extended during a wait, which kept the bound of the old slack. | Fleet 82001047 | An update restarts the wait. | `TestLaterDeadlineProlongsTheWaitForALostCell` |
+| The third fix let a stage be unblocked between its cell's registration, whose point was refused, and its release. | Fleet 82000083 | The release repeats the point. | `TestReleaseOfALostInstanceHasItsLastPoint`, `TestReleaseRecordsThePointOfALostInstance` |
+
+**Not chosen.** A fence that counts as unanswered until a heartbeat echoes a later time. It delays every recall by up to a second, needs a new field, and keeps no stage. A stop takes one round trip and 100 ms, and needs no new state.
+
+**Cost.** A recalled task waits for its cell's answer, and in a planned gap for a contact within half of its slack. A restarted cell with dispatched jobs is unreachable for one more round trip.
+After a death in a planned gap, jobs without a dispatch restart as late as those with one.
+
+**A wrong check.** Gap seed 81000330 reported that a replica's ledger had diverged. That was a deposed leader with one uncommitted transaction, and so with the same sequence as the committed history.
+The comparison now waits until a replica has none.

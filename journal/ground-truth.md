@@ -41,7 +41,7 @@ that a registration omitted the point of an adopted claim, and that a forgotten 
 **Open.**
 
 - `late-report-loses-work`, the four cases of the second row. In two, a cell is declared lost around a gap, and its task restarts without the wait. In one, an evicted job finishes, no report of it reaches the
-  leader, and the task is rejected. In one, a rolled-back source finishes a job that its partner has lost. Three rounds of fixes to the fences removed the others. [Three of the four are fixed](bug-late-report-loses-work.md), and one of their seeds now shows another case.
+  leader, and the task is rejected. In one, a rolled-back source finishes a job that its partner has lost. Three rounds of fixes to the fences removed the others. [These and later cases are fixed](bug-late-report-loses-work.md).
 - `restore-discards-unreplicated-work`, the third row. These cases are counted, and do not fail a run. A restore keeps a version with staged outputs only if it can copy it to the checkpoint's holders. In the seed
   that was traced, that copy was never made. The cell's contact report has the whole point, but arrives before the ledger has chosen a checkpoint. [Recording it after the restore](bug-restore-discards-staged-point.md) has removed most cases. [They now fail a run](bug-restore-discards-unreplicated-work.md).
 

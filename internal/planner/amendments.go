@@ -58,6 +58,7 @@ func (p *Planner) amendSpec(now int64, task *ledgerpb.Task, command *ledgerpb.Am
 	spec := task.Spec
 	if spec.Deadline != oldDeadline {
 		task.RejectionHeldUntil = 0 // The hold protects only a deadline from before a step of the clocks.
+		p.liveness.RestartWaits(now, task)
 	}
 	if !spec.MayOverrun && (task.Lease != nil && !ledger.IsBorrowing(task) || task.EstimatedDuration != 0) {
 		task.EstimatedDuration, task.ExtraWork = 0, max(0, ledger.EstimateWorkDone(task, now)+spec.Power*(ledger.OverrunGrace-spec.Duration))

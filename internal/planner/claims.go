@@ -17,13 +17,16 @@ import (
 // version. Otherwise, or if the cell has lost that instance, the task restarts from the newest point that is valid.
 func (p *Planner) resolveDispatch(now int64, cellName string, report *ledgerpb.ClaimReport) *ledgerpb.Result {
 	claim := report.GetClaim()
+	if claim.GetEpoch() == 0 {
+		p.recordSavedPoint(now, cellName, report.LastPoint)
+	}
 	old := p.state.Task(claim.GetDispatched().GetTaskId())
 	if report.IsLost && ledger.IsStarted(old) && old.Cell == cellName && old.Epoch == claim.Epoch {
 		return p.restartLostClaim(now, old, report) // The previous leader has committed only the adoption.
 	}
 	grantedEpoch := ledger.GetGrantedEpoch(old, cellName)
-	isRelease := claim.GetEpoch() == 0 && cellName == old.GetCell()
-	if grantedEpoch == 0 || old.Epoch != claim.Dispatched.Epoch || claim.Epoch != grantedEpoch && !isRelease {
+	isRelease := claim.GetEpoch() == 0 && cellName == old.GetCell() && ledger.GetDispatch(old) != nil
+	if !isRelease && (grantedEpoch == 0 || claim.Epoch != grantedEpoch) || old.Epoch != claim.Dispatched.Epoch {
 		// A forgotten claim can return with a restart of its agent, and name a version that the lost history has deleted.
 		if !report.IsLost || !p.state.HasInventoriesOfEpoch(claim.GetDispatched().GetEpoch()) {
 			p.recordFencedPoint(now, claim.GetDispatched().GetTaskId(), cellName, report.LastPoint)
@@ -57,17 +60,14 @@ func (p *Planner) resolveDispatch(now int64, cellName string, report *ledgerpb.C
 	task := lifecycle.CopyTask(old)
 	transaction := p.committer.NewTransaction(now, task)
 	if isRelease || !p.mayAdopt(now, task, cellName, report) {
-		if !report.LastPoint.GetIsRecoveryPoint() || !p.replicas.AddClaimedPoint(transaction, task, report.LastPoint, cellName) {
-			p.replicas.AddClaimedPoint(transaction, task, claim.ResumePoint, cellName)
-		}
-		return p.restartTask(transaction, task, cellName)
+		return p.restartFromClaim(transaction, task, cellName, report)
 	}
 	if hasResult := claim.HasResult && report.HasJobEnded; !hasResult && !p.replicas.AddClaimedPoint(transaction, task, claim.ResumePoint, cellName) {
 		// A result names its ancestors, so it needs no record of the point from which its job resumed.
 		if report.HasJobEnded && !report.IsLost && p.liveness.CollectClaimedResult(now, task, cellName) {
 			return p.committer.CommitResult(transaction, commit.EmptyResult)
 		}
-		return p.restartTask(transaction, task, cellName)
+		return p.restartFromClaim(transaction, task, cellName, report)
 	}
 	p.adoptInstance(now, task, cellName, report)
 	result := p.committer.CommitResult(transaction, commit.EmptyResult)
@@ -82,15 +82,14 @@ func (p *Planner) hasReported(now int64, cellName string) bool {
 	return lifecycle.IsConnected(p.state, cellName) && p.liveness.HasReported(now, cellName)
 }
 
-// HasNotBegun reports whether the task is dispatched, and its cell has shown that backfill has not started its job.
-func (p *Planner) HasNotBegun(now int64, task *ledgerpb.Task) bool {
-	return ledger.AwaitsStart(task, now) && p.hasReported(now, task.Cell)
-}
-
 // mayAdopt reports whether the claimed job of task has ended, or else has its footprint on the named cell and the time to finish.
 func (p *Planner) mayAdopt(now int64, task *ledgerpb.Task, cellName string, report *ledgerpb.ClaimReport) bool {
 	if report.HasJobEnded {
 		return true
+	}
+	// The adoption of a lost claim only records a handoff, and would void a result that the task's cell has saved after a rollback.
+	if report.IsLost && cellName != task.Cell && !p.hasReported(now, task.Cell) && (report.LastPoint == nil || report.LastPoint.IsRecoveryPoint) {
+		return false
 	}
 	holdsFootprint := !ledger.IsEvicted(task) && (cellName == task.Cell || cellName == task.Move.GetTarget())
 	hasFootprint := holdsFootprint || ledger.GetInstanceFootprint(task.Spec).FitsIn(p.state.Cell(cellName).GetVacancy())
@@ -127,6 +126,18 @@ func (p *Planner) adoptInstance(now int64, task *ledgerpb.Task, cellName string,
 		}
 	}
 	lifecycle.DecideTask(now, task, cause)
+}
+
+// restartFromClaim is restartTask for a claim that is not adopted, and keeps its newest point that is valid.
+// After the claim of a partner, the task first asks its own cell for a result, if that cell's claim has had to wait.
+func (p *Planner) restartFromClaim(transaction *ledgerpb.Transaction, task *ledgerpb.Task, cellName string, report *ledgerpb.ClaimReport) *ledgerpb.Result {
+	if !report.LastPoint.GetIsRecoveryPoint() || !p.replicas.AddClaimedPoint(transaction, task, report.LastPoint, cellName) {
+		p.replicas.AddClaimedPoint(transaction, task, report.Claim.ResumePoint, cellName)
+	}
+	if cellName != task.Cell && task.Dispatch.AwaitsPartner && p.liveness.CollectFromUnresolvedCell(transaction.Time, task) {
+		return p.committer.CommitResult(transaction, commit.EmptyResult)
+	}
+	return p.restartTask(transaction, task, cellName)
 }
 
 // restartLostClaim fences the adopted instance of old, which its cell no longer has, and keeps its last point.

@@ -15,7 +15,7 @@ const maxRejectionHold = 24 * 3_600_000
 
 // RecordClockStep takes the ledger over a step of the clocks from oldTime to newTime.
 // Nothing tells whether the step is a correction or an error. Plans follow it at once, since RewindTime can replace them.
-// Expiry cannot be undone, and waits as if there had been no step. So does the rejection of a pending task if
+// Expiry and the timeout for a lost cell's results cannot be undone, and wait as if there had been no step. So does the rejection of a pending task if
 // wasOldTimeWitnessed, which says that the cells' clocks showed the old time too; otherwise its deadline prevails.
 func (p *Planner) RecordClockStep(oldTime, newTime int64, wasOldTimeWitnessed bool) {
 	now, skippedDuration := max(oldTime, p.state.Time()), newTime-oldTime
@@ -23,9 +23,12 @@ func (p *Planner) RecordClockStep(oldTime, newTime int64, wasOldTimeWitnessed bo
 		p.holdRejections(now, skippedDuration, newTime+maxRejectionHold)
 	}
 	for _, cell := range slices.Collect(p.state.Cells("")) {
-		if len(cell.Record.MaintenanceWindows) > 0 {
+		if len(cell.Record.MaintenanceWindows) > 0 || cell.Record.LostAt != 0 {
 			record := lifecycle.CopyCell(cell.Record)
 			record.WindowsBeforeStep = mergeWindows(now, record.MaintenanceWindows, record.WindowsBeforeStep)
+			if record.LostAt != 0 {
+				record.LostAt += skippedDuration
+			}
 			p.committer.CommitCell(now, record)
 		}
 	}

@@ -114,11 +114,10 @@ func (p *Planner) dispatchCellTasks(now int64, cell *cellEntry) {
 	}
 }
 
-// recallDispatch returns old to the backlog if its job has not begun, and so has nothing to move. It reports whether it did.
-// No placement covers an overrun, so one with a lease stays.
+// recallDispatch is RecallDispatch for a task that its cell no longer covers. No placement covers an overrun, so one with a lease stays.
 func (p *Planner) recallDispatch(now int64, old *ledgerpb.Task) bool {
 	hasLease := old.Lease != nil && lifecycle.GetReservationEnd(old) > now
-	return p.HasNotBegun(now, old) && !hasLease && p.committer.CommitTasks(now, p.Requeue(now, old, umbrav1.ReasonCode_REASON_CODE_REBALANCED)) == nil
+	return !hasLease && p.RecallDispatch(now, old, umbrav1.ReasonCode_REASON_CODE_REBALANCED)
 }
 
 // canDispatch reports whether a window of the task that begins at start on the cell gets its instance now. That needs its footprint and its quota at once.

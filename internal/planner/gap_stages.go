@@ -146,7 +146,11 @@ func (p *Planner) followProducers(transaction *ledgerpb.Transaction) {
 			continue
 		}
 		isLate := ledger.IsStarted(task) && !ledger.HasJobExited(task) && lifecycle.ComputeUncoveredWork(task) > 0
-		if ledger.IsBlocked(task) && !ledger.IsFinished(task) && (task.Epoch != old.Epoch && !ledger.IsCollecting(task) || isLate && p.HasNotBegun(now, old)) {
+		switch {
+		case !ledger.IsBlocked(task) || ledger.IsFinished(task):
+		case task.Epoch != old.Epoch && !ledger.IsCollecting(task):
+			fenceStage(now, old, task)
+		case isLate && p.isRecallable(now, old):
 			recallStage(now, old, task)
 		}
 		for _, id := range p.stages[task.Id] {
@@ -155,8 +159,8 @@ func (p *Planner) followProducers(transaction *ledgerpb.Transaction) {
 				return producer.TaskId == task.Id && producer.Epoch == task.Epoch
 			})
 			// A stage has not begun while its producer runs, even if its own start has passed. One that forbids suspension cannot be continued later.
-			needsRecall := oldStage.Spec.ForbidSuspension && !ledger.HasJobExited(oldStage) && p.hasReported(now, oldStage.Cell)
-			isOvertaken := !ledger.HasJobExited(task) && (isLate || lifecycle.GetReservationEnd(task) > oldStage.Dispatch.Start) && (needsRecall || p.HasNotBegun(now, oldStage))
+			needsRecall := oldStage.Spec.ForbidSuspension && oldStage.Phase == ledger.PhaseActive && p.hasReported(now, oldStage.Cell)
+			isOvertaken := !ledger.HasJobExited(task) && (isLate || lifecycle.GetReservationEnd(task) > oldStage.Dispatch.Start) && (needsRecall || p.isRecallable(now, oldStage))
 			if ledger.IsStarted(task) && isListed && !isOvertaken {
 				continue
 			}
@@ -170,8 +174,11 @@ func (p *Planner) followProducers(transaction *ledgerpb.Transaction) {
 				dispatch := gaps.EditDispatch(stage)
 				dispatch.Producers = slices.Clone(dispatch.Producers)
 				dispatch.Producers[slices.IndexFunc(dispatch.Producers, isProducer)] = &ledgerpb.Producer{TaskId: task.Id, Epoch: task.Epoch}
-			default:
+			case ledger.IsStarted(task) && isListed:
 				recallStage(now, oldStage, stage)
+				pending = append(pending, stage)
+			default:
+				fenceStage(now, oldStage, stage)
 				pending = append(pending, stage)
 			}
 		}
@@ -204,8 +211,15 @@ func includeTask(transaction *ledgerpb.Transaction, old *ledgerpb.Task) *ledgerp
 	return transaction.Tasks[len(transaction.Tasks)-1]
 }
 
-// recallStage makes task, the next revision of the dispatched stage old, wait for its dependencies again. Its result is never collected.
+// recallStage is fenceStage for a stage whose producers keep their instances. Its cell may still run them all, so it has to answer first.
 func recallStage(now int64, old, task *ledgerpb.Task) {
+	if task.Epoch != old.Epoch || !ledger.HasJobExited(task) && !requestRecall(now, task, dependency.WaitingCause) {
+		fenceStage(now, old, task)
+	}
+}
+
+// fenceStage makes task, the next revision of the dispatched stage old, wait for its dependencies again. Its result is never collected.
+func fenceStage(now int64, old, task *ledgerpb.Task) {
 	if ledger.IsStarted(task) {
 		task.Epoch, task.Decision, task.Eviction = old.Epoch, old.Decision, nil
 		lifecycle.ReleaseCell(now, task)

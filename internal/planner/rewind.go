@@ -72,6 +72,7 @@ func rewindCell(wrongTime, now int64, old *ledgerpb.Cell) *ledgerpb.Cell {
 		record.Limits = []*ledgerpb.LimitStep{lowest}
 	}
 	record.MaintenanceWindows, record.WindowsBeforeStep = mergeWindows(now, old.MaintenanceWindows, old.WindowsBeforeStep), nil
+	record.LostAt = min(old.LostAt, now)
 	if quarantine := old.Quarantine; quarantine != nil {
 		record.Quarantine = &ledgerpb.Quarantine{
 			Reason: quarantine.Reason, StartedAt: min(quarantine.StartedAt, now), ExpiresAt: max(0, quarantine.ExpiresAt-(wrongTime-now)),

@@ -151,6 +151,7 @@ func (c *Cell) ApplyUpdate(update *agentpb.ScheduleUpdate) {
 	c.store.unknown.observeUpdate(update)
 	if update.Full {
 		c.clearSchedule()
+		defer c.forgetLostInstances()
 	}
 	c.applyRecords(update)
 }
@@ -193,7 +194,6 @@ func (c *Cell) clearSchedule() {
 	clear(c.reporters)
 	c.beginContactReport()
 	for _, j := range c.jobs.all {
-		c.forgetLostInstance(j)
 		j.handoff, j.report, j.unpacking.reportAt = nil, pendingReport{}, 0
 		if c.setRecord(j, nil); j.claim != nil {
 			j.claim.reportAt = 0

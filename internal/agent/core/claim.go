@@ -148,6 +148,9 @@ func (j *job) describeClaim() *ledgerpb.ClaimReport {
 	report := &ledgerpb.ClaimReport{Claim: cl.Claim, HasJobEnded: j.phase == phaseExited && !j.isLive() || j.hasEnded, IsLost: j.isClaimLost()}
 	if !j.holdsSuccess() {
 		report.LastPoint = j.findSavedPoint(cl.Epoch)
+		if cl.Epoch == 0 && cl.ResumePoint == nil {
+			report.LastPoint = j.findSavedPoint(cl.Dispatched.Epoch)
+		}
 		j.keepReportedPoint(report.LastPoint.GetCheckpoint().GetContent())
 	}
 	report.WorkDone = max(j.workDone, j.exit.GetWorkDone(), report.LastPoint.GetCheckpoint().GetWorkDone(), cl.ResumePoint.GetCheckpoint().GetWorkDone())

@@ -91,6 +91,20 @@ func TestSuccessOfAFencedClaimIsKeptAndOffered(t *testing.T) {
 	h.expectNoOperation(core.OperationDelete)
 }
 
+func TestReleaseOfALostInstanceHasItsLastPoint(t *testing.T) {
+	h, _, schedule := startGrantedJob(t)
+	h.saveLocalPoint(1)
+	h = h.restart(nil)
+	task := proto.CloneOf(schedule.Tasks[0])
+	task.Dispatch.AwaitsPartner = true
+
+	h.connect(task, schedule.Objects[0])
+
+	if report := takeReport(h, (*pb.Report).GetClaim); report.Claim.Epoch != 0 || report.LastPoint.GetInstance().GetEpoch() != 1 {
+		t.Errorf("report = %v, expected a release with the point of epoch 1", report)
+	}
+}
+
 func TestCellReleasesALostInstanceThatAwaitsItsPartner(t *testing.T) {
 	task := newTask(1, 100*watt, hour)
 	task.Dispatch = &pb.Dispatch{Epoch: 1, ResetEpoch: 2, Partner: "a", AwaitsPartner: true}

@@ -98,10 +98,13 @@ func (c *Cell) ListSavedPoints() (points []*ledgerpb.CheckpointReport) {
 	return points
 }
 
-// forgetLostInstance follows a full schedule, which shows what the planner has made of the point that the registration listed.
-func (c *Cell) forgetLostInstance(j *job) {
-	if j.phase == phaseAbsent && j.claim == nil {
-		c.dropJobRecord(j)
+// forgetLostInstances follows a full schedule, which shows what the planner has made of the points that the registration listed.
+// The release of a dispatch repeats its point, since a stage can record none until its dependencies have committed.
+func (c *Cell) forgetLostInstances() {
+	for _, j := range c.jobs.all {
+		if j.phase == phaseAbsent && j.claim == nil && (!c.isOwner(j) || !ledger.GetDispatch(j.task).GetAwaitsPartner()) {
+			c.dropJobRecord(j)
+		}
 	}
 }
 

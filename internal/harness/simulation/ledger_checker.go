@@ -284,9 +284,10 @@ type taskSummary struct{ task *ledgerpb.Task }
 
 func (s taskSummary) String() string {
 	t := s.task
-	return fmt.Sprintf("task %d %s revision %d %v %v/%v cell %q epoch %d checkpoint %d/%d work %d deadline %d reservation %v move %v %v eviction %v lease %v %s",
+	return fmt.Sprintf("task %d %s revision %d %v %v/%v cell %q epoch %d checkpoint %d/%d work %d deadline %d reservation %v move %v %v eviction %v lease %v dispatch %v fence %v points %d %s",
 		t.Id, t.RequestId, t.Revision, t.Status, t.Decision.GetOutcome(), t.Decision.GetReason(), t.Cell, t.Epoch,
-		t.Checkpoint.GetContent().GetEpoch(), t.Checkpoint.GetContent().GetSequence(), t.WorkDone, t.Spec.GetDeadline(), t.Reservation, t.Move, t.Phase, t.Eviction, t.Lease, t.Failure)
+		t.Checkpoint.GetContent().GetEpoch(), t.Checkpoint.GetContent().GetSequence(), t.WorkDone, t.Spec.GetDeadline(), t.Reservation, t.Move, t.Phase, t.Eviction, t.Lease,
+		ledger.GetDispatch(t), ledger.GetFencedInstance(t), len(ledger.GetPoints(t)), t.Failure)
 }
 
 func (l *ledgerChecker) applyTask(task *ledgerpb.Task) {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -77,32 +76,6 @@ func TestCheckerFindsSavedWorkThatNoReportNames(t *testing.T) {
 					t.Errorf("violation = %v, expected %q", err, test.expectedViolation)
 				}
 			})
-		})
-	}
-}
-
-func TestCellThatReportsLateKeepsItsSavedWork(t *testing.T) {
-	for name, test := range map[string]struct {
-		workload        Workload
-		seed            uint64
-		expectedMessage string
-	}{
-		"drain at the start of an unplanned gap": {WorkloadFleet, 895, "p1-c0 has returned with the result that it saved under epoch 1"},
-		"rolled-back source and reset partner":   {WorkloadPipelines, 27, "p1-c0 has returned with the result that it saved under epoch 2"},
-		"undiagnosed, pipeline 5005":             {WorkloadPipelines, 5005, "p1-c2 has returned with the result that it saved under epoch 2"},
-		"undiagnosed, pipeline 5045":             {WorkloadPipelines, 5045, "p10-c1 has returned with the result that it saved under epoch 1"},
-		"undiagnosed, restore 15100499":          {WorkloadRestores, 15100499, "p1-c1 has returned with the point that it saved under epoch 2"},
-		"undiagnosed, restore 15100717":          {WorkloadRestores, 15100717, "p0-c0 has returned with the point that it saved under epoch 1800000016787"},
-		"undiagnosed, gap 9601105":               {WorkloadGaps, 9601105, "p2-c1 has returned with the point that it saved under epoch 2"},
-		"undiagnosed, fleet 9600141":             {WorkloadFleet, 9600141, "p21-c0 has returned with the point that it saved under epoch 3"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			violation := Run(test.workload, test.seed, nil).Err
-			if violation != nil && !strings.Contains(violation.Error(), test.expectedMessage) {
-				t.Fatalf("violation = %v, expected %q", violation, test.expectedMessage)
-			}
-			require.ExpectedFailure(t, "late-report-loses-work", violation)
 		})
 	}
 }

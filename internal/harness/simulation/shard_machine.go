@@ -241,7 +241,12 @@ func (w *fleetWorkload) connectSession(source string, c *cell, target *server, d
 // findLaggingReplica compares every replica's ledger with the committed history.
 func (w *fleetWorkload) findLaggingReplica(checker *ledgerChecker) string {
 	for _, server := range w.servers {
-		state := getMachine(server, checker).core.State()
+		core := getMachine(server, checker).core
+		state := core.State()
+		// A deposed leader may have as many transactions of its own as its successor has committed.
+		if count := core.Stats().UncommittedTransactions; count > 0 {
+			return fmt.Sprintf("%s has %d uncommitted transactions", server.name, count)
+		}
 		if state.Sequence() != checker.sequence {
 			return fmt.Sprintf("%s is at transaction %d, expected %d", server.name, state.Sequence(), checker.sequence)
 		}

@@ -37,7 +37,7 @@ type Dispatch struct {
 	Partner string `protobuf:"bytes,4,opt,name=partner,proto3" json:"partner,omitempty"`
 	// For a blocked task, the instances on its cell from whose results it starts, until the ledger has committed those.
 	Producers []*Producer `protobuf:"bytes,5,rep,name=producers,proto3" json:"producers,omitempty"`
-	// The instance has ended on its cell without an exit, and partner has yet to report whether it has the job. The cell starts nothing under epoch.
+	// The instance has ended on its cell without an exit, and that cell or partner has yet to report whether it has the job. The cell starts nothing under epoch.
 	AwaitsPartner bool `protobuf:"varint,620,opt,name=awaits_partner,json=awaitsPartner,proto3" json:"awaits_partner,omitempty"`
 	// If nonzero, no handoff may begin. The ledger names partner until the task's cell has acknowledged a schedule from after this time.
 	PartnerRevokedAt int64 `protobuf:"varint,621,opt,name=partner_revoked_at,json=partnerRevokedAt,proto3" json:"partner_revoked_at,omitempty"`

@@ -67,6 +67,17 @@ func (m *Monitor) CollectClaimedResult(now int64, task *ledgerpb.Task, cellName 
 	return true
 }
 
+// CollectFromUnresolvedCell fences the dispatch of task, a new record, and has its own cell deliver a result or report that it has none. It reports whether it can.
+func (m *Monitor) CollectFromUnresolvedCell(now int64, task *ledgerpb.Task) bool {
+	fenced := lifecycle.DescribeFence(now, task)
+	if !m.canCollect(task, fenced) {
+		return false
+	}
+	fenced.RejectionReason = umbrav1.ReasonCode_REASON_CODE_INSTANCE_RESTARTED
+	startCollection(now, task, fenced, umbrav1.ReasonCode_REASON_CODE_INSTANCE_RESTARTED)
+	return true
+}
+
 // CollectRestoredResults follows the end of a reconciliation. It collects the reported results that the restore has not adopted.
 func (m *Monitor) CollectRestoredResults(now int64) {
 	for _, task := range m.state.Tasks() {

@@ -39,7 +39,7 @@ func (m *Monitor) CompleteTransaction(transaction *ledgerpb.Transaction) {
 		if old == nil || task.FencedInstance == nil && (isFenced || !ledger.IsStarted(old)) || ledger.IsBlocked(old) && !ledger.IsStarted(old) {
 			continue
 		}
-		if isFenced && ledger.GetDispatch(old) != nil && !ledger.IsCollecting(old) {
+		if isFenced && ledger.IsStarted(old) && !ledger.IsCollecting(old) {
 			task.FencedInstance = m.describeFence(now, task)
 		}
 		// A result changes neither the failure of a dependency, an approver's refusal, nor a rejection that a restore repeats.
@@ -91,21 +91,36 @@ func (m *Monitor) describeFence(now int64, task *ledgerpb.Task) *ledgerpb.Fenced
 	if own := task.FencedInstance; own != nil && own.TaskEpoch > old.Epoch && (ledger.IsCollecting(old) || own.Cell != old.Cell) {
 		fenced = ledger.CopyMessage(own)
 	}
-	if ledger.GetDispatch(old) == nil || ledger.IsCollecting(old) {
+	if !ledger.IsStarted(old) || ledger.IsCollecting(old) {
 		return fenced
 	}
-	if m.state.Cell(fenced.Partner) == nil || lifecycle.IsConnected(m.state, old.Cell) && m.HasReported(now, old.Cell) && old.Dispatch.ResultHolder == "" {
+	if m.state.Cell(fenced.Partner) == nil || lifecycle.IsConnected(m.state, old.Cell) && m.HasReported(now, old.Cell) && old.Dispatch.GetResultHolder() == "" {
 		fenced.Partner, fenced.PartnerEpoch = "", 0
 	}
 	for _, name := range ledger.ListFencedCells(fenced) {
-		if cell := m.state.Cell(name); cell.Record.IsSilentSinceGap && (m.isOverdue(now, cell) || !m.links[cell.Record.Platform].isReachable) {
-			// Backfill may have run the job for as long as the task has existed.
-			resumePoint := ledger.GetResumePoint(task)
-			runTime := min((ledger.ComputeTotalWork(task)-resumePoint.GetWorkDone())/task.Spec.Power, now-task.SubmittedAt)
-			fenced.WaitUntil = now + replication.ComputeResetWait(runTime, lifecycle.ComputeRestartExpiry(task, resumePoint)-now)
+		if m.state.Cell(name).Record.IsSilentSinceGap && !m.HasReported(now, name) {
+			fenced.WaitUntil = computeWaitEnd(now, task)
 		}
 	}
 	return fenced
+}
+
+// computeWaitEnd returns FencedInstance.WaitUntil. Backfill may have run the job for as
+// long as the task has existed, and the points on the silent platform are at stake too.
+func computeWaitEnd(now int64, task *ledgerpb.Task) int64 {
+	runTime := min(computeRecoveryWork(task)/task.Spec.Power, now-task.SubmittedAt)
+	return now + replication.ComputeResetWait(runTime, lifecycle.ComputeRestartExpiry(task, ledger.GetResumePoint(task))-now)
+}
+
+// RestartWaits follows a change of the deadline of task, a new record. Its waits for a silent cell depend on its slack.
+func (m *Monitor) RestartWaits(now int64, task *ledgerpb.Task) {
+	if task.Recovery.GetWaitUntil() != 0 {
+		lifecycle.EditRecovery(task).WaitUntil = 0
+	}
+	if fenced := ledger.GetFencedInstance(task); fenced.GetWaitUntil() != 0 {
+		task.FencedInstance = ledger.CopyMessage(fenced)
+		task.FencedInstance.WaitUntil = computeWaitEnd(now, task)
+	}
 }
 
 // MayReturnWork reports whether the named cell may have a point or a result of a fenced instance that the task can still take. task may be nil.

@@ -15,14 +15,12 @@ import (
 )
 
 // RegisterAgent connects a cell, and has the tasks that wait collect the results that it has retained.
+// Registration.Retained also lists claims, which only a ContactReport tells from results.
 func (m *Monitor) RegisterAgent(now int64, registration *ledgerpb.Registration) *ledgerpb.Result {
 	result := m.connectCell(now, registration)
-	if result.Refusal == ledgerpb.Refusal_REFUSAL_NONE {
+	if result.Refusal == ledgerpb.Refusal_REFUSAL_NONE && !registration.AnnouncesContactReport {
 		for _, instance := range registration.Retained {
-			// A cell also retains an instance that it has released, whose result only its partner may have.
-			if ledger.GetFencedInstance(m.state.Task(instance.GetTaskId())).GetPartner() == "" {
-				m.CollectResult(now, registration.Cell, instance)
-			}
+			m.CollectResult(now, registration.Cell, instance)
 		}
 	}
 	return result
@@ -127,7 +125,8 @@ func (m *Monitor) newCellRecord(now int64, registration *ledgerpb.Registration) 
 }
 
 // restartLostInstances returns the next revisions of the cell's started tasks
-// that its new agent has not retained. A dispatch waits for its partner. A move to the cell is aborted if that agent cannot run its job.
+// that its new agent has not retained. A dispatch waits for its partner, and for the cell's answer: a
+// registration may arrive a whole gap late, after its cell has continued the job. A move to the cell is aborted if that agent cannot run its job.
 func (m *Monitor) restartLostInstances(now int64, cell *ledger.Cell, registration *ledgerpb.Registration) []*ledgerpb.Task {
 	var tasks []*ledgerpb.Task
 	for old := range cell.StartedTasks {
@@ -144,7 +143,7 @@ func (m *Monitor) restartLostInstances(now int64, cell *ledger.Cell, registratio
 			gaps.EditDispatch(task).AwaitsPartner = false
 			tasks = append(tasks, task)
 		case isRetained:
-		case m.AwaitsReport(now, ledger.GetPartner(old)):
+		case m.AwaitsReport(now, ledger.GetPartner(old)), registration.AwaitsSchedule && ledger.GetDispatch(old) != nil && !ledger.IsCollecting(old):
 			tasks = append(tasks, markUnresolved(old))
 		default:
 			tasks = append(tasks, m.RestartLostInstance(now, old, registration.Agent))

@@ -41,8 +41,9 @@ func (m *Manager) evacuateCell(now int64, cell *ledger.Cell) {
 		stateBytes += ledger.EstimateStateBytes(task)
 		switch {
 		case lifecycle.KeepsWindow(cell.Record, task):
-		case !ledger.IsStarted(task), m.placer.HasNotBegun(now, task):
+		case !ledger.IsStarted(task):
 			_ = m.committer.CommitTasks(now, m.placer.Requeue(now, task, umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED))
+		case m.placer.RecallDispatch(now, task, umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED):
 		case ledger.HasJobExited(task), ledger.IsStopping(task), !isFailing && lifecycle.FinishesSoonerInPlace(now, task), !m.placer.IsEvacuationDue(now, cell, task):
 		case !isFailing && m.mustFinishInPlace(now, cell.Record, task, getWireTime), lacksPowerToSave(now, task) && m.mayAwaitPower(now, task):
 		case task.Move == nil && max(m.moveRetryTimes[task.Id], m.searchRetryTimes[task.Id]) <= now && lifecycle.IsConnected(m.state, task.Cell):

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
@@ -19,7 +20,7 @@ type Placer interface {
 	lifecycle.Placer
 	MustSaveBeforeMove(now int64, task *ledgerpb.Task, target lifecycle.Placement, displaced []*ledgerpb.Task) bool
 	IsEvacuationDue(now int64, cell *ledger.Cell, task *ledgerpb.Task) bool
-	HasNotBegun(now int64, task *ledgerpb.Task) bool
+	RecallDispatch(now int64, old *ledgerpb.Task, reason umbrav1.ReasonCode) bool
 }
 
 // Manager starts, completes and aborts the moves of one shard.

@@ -1,0 +1,170 @@
+package planner_test
+
+import (
+	"testing"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// newResetClaim returns the claim of p0-c0 after a reset, from the point of sequence 10.
+func (g *gapTest) newResetClaim() *pb.ClaimReport {
+	claim := g.newClaim(2)
+	claim.Claim.ResumePoint = g.newPoint(1, 10, "p0-c0")
+	return claim
+}
+
+func (g *gapTest) expectResumePoint(expectedSequence uint64) {
+	g.Helper()
+	if task := g.getTask(); ledger.GetResumePoint(task).GetContent().GetSequence() != expectedSequence {
+		g.Fatalf("task = %v, expected the resume point of sequence=%d", task, expectedSequence)
+	}
+}
+
+func (g *gapTest) fenceCell(cell string) {
+	g.execute(&pb.Command{Kind: &pb.Command_FenceCell{FenceCell: cell}}, pb.Refusal_REFUSAL_NONE)
+}
+
+func TestLateRegistrationOfAnEarlierProcessVoidsNoClaim(t *testing.T) {
+	g := newGapTest(t, 2)
+	g.enterGap()
+	g.endGap()
+	g.returnCell(g.getPartner(), &pb.ContactReport{})
+	for bootID := range uint64(2) {
+		g.execute(&pb.Command{Kind: &pb.Command_Register{Register: &pb.Registration{
+			Cell: "p0-c0", Platform: "p0", AwaitsSchedule: true, AnnouncesContactReport: true, Agent: &pb.Agent{DiskId: 1, BootId: 2 + bootID, StorageBytes: 1 << 40},
+		}}}, pb.Refusal_REFUSAL_NONE)
+	}
+
+	g.reportContact("p0-c0", &pb.ContactReport{Claims: []*pb.ClaimReport{g.newResetClaim()}})
+
+	g.expectInstance("p0-c0", 2)
+	g.expectResumePoint(10)
+}
+
+func TestLostClaimOfAPartnerKeepsTheResultOfARolledBackCell(t *testing.T) {
+	for name, order := range map[string][]int{"the job's cell reports first": {0, 1}, "the partner reports first": {1, 0}} {
+		t.Run(name, func(t *testing.T) {
+			g := newGapTest(t, 2)
+			g.enterGap()
+			g.endGap()
+			result, lost := g.newResetClaim(), g.newClaim(3)
+			result.HasJobEnded, lost.IsLost = true, true
+			cells := []string{"p0-c0", g.getPartner()}
+			reports := []*pb.ContactReport{{Ended: []*pb.Instance{{TaskId: g.dispatched.Id, Epoch: 2}}, Claims: []*pb.ClaimReport{result}}, {Claims: []*pb.ClaimReport{lost}}}
+			for _, cell := range cells {
+				g.reconnect(cell, 1)
+			}
+
+			for _, index := range order {
+				g.reportContact(cells[index], reports[index])
+			}
+
+			if task := g.getTask(); !ledger.IsCollecting(task) || task.Cell != "p0-c0" {
+				t.Errorf("task = %v, expected it to collect the result of p0-c0", task)
+			}
+		})
+	}
+}
+
+func TestClaimFromAnObsoletePointKeepsItsLastPoint(t *testing.T) {
+	g := newGapTest(t, 2)
+	g.report(&pb.Report{Cell: "p0-c0", Kind: &pb.Report_Checkpoint{Checkpoint: g.newPoint(1, 11, "p0-c0")}}, pb.Refusal_REFUSAL_NONE)
+	g.enterGap()
+	g.endGap()
+	g.returnCell(g.getPartner(), &pb.ContactReport{})
+	claim := g.newResetClaim()
+	claim.LastPoint = g.newPoint(2, 50, "p0-c0")
+
+	g.returnCell("p0-c0", &pb.ContactReport{Claims: []*pb.ClaimReport{claim}})
+
+	g.expectResumePoint(50)
+}
+
+func TestRetainedClaimIsNotTakenForAResult(t *testing.T) {
+	g := newGapTest(t, 2, func(spec *pb.Spec) { spec.Platforms = []string{"p0"} })
+	g.setDraining(g.getPartner(), true)
+	g.advance(2 * second)
+	g.enterGap()
+	g.fenceCell("p0-c0")
+	g.endGap()
+	claim := g.newResetClaim()
+
+	g.execute(&pb.Command{Kind: &pb.Command_Register{Register: &pb.Registration{
+		Cell: "p0-c0", Platform: "p0", AwaitsSchedule: true, AnnouncesContactReport: true, Retained: []*pb.Instance{claim.Claim.Dispatched},
+		Agent: &pb.Agent{DiskId: 1, BootId: 2, StorageBytes: 1 << 40},
+	}}}, pb.Refusal_REFUSAL_NONE)
+
+	if task := g.getTask(); ledger.IsStarted(task) {
+		t.Errorf("task = %v, expected it to await the report of its cell", task)
+	}
+}
+
+// The gap is announced too late for a dispatch, and the job's only point is on its own cell.
+func TestJobWithoutADispatchWaitsForACellThatIsLostAfterAGap(t *testing.T) {
+	d := newDataPlane(t, 3, 2)
+	id := d.submit("p0-c0", func(spec *pb.Spec) { spec.Duration, spec.MaxDuration = minute, minute })
+	d.advance(50 * second)
+	point := d.newPointReport(id)
+	d.report(point, pb.Refusal_REFUSAL_NONE)
+	d.silencePlatform("p0")
+	d.planGroundLink(0, 20*second)
+	d.advance(20 * second)
+	d.silent["p0-c1"] = false
+	d.advance(230 * second)
+	if task := d.state.Task(id); d.state.Cell("p0-c0").Record.Liveness != pb.Liveness_LIVENESS_LOST || ledger.IsStarted(task) {
+		t.Fatalf("task = %v, expected it to wait for its lost cell", task)
+	}
+
+	d.silent["p0-c0"] = false
+	d.register("p0-c0", 1, 1, &pb.Instance{TaskId: id, Epoch: 1})
+
+	d.expectCollecting(id)
+}
+
+func TestClockStepDoesNotEndTheWaitForALostCell(t *testing.T) {
+	d := newDataPlane(t, 3, 2)
+	id := d.submit("p0-c0", func(spec *pb.Spec) { spec.Duration, spec.MaxDuration, spec.Deadline = minute, minute, d.now+70*second })
+	d.advance(20 * second)
+	d.silent["p0-c0"] = true
+	d.advance(20 * second)
+	d.expectCollecting(id)
+
+	d.planner.RecordClockStep(d.now, d.now+hour, false)
+	d.now += hour
+	d.advance(minute)
+
+	d.expectCollecting(id)
+	if d.advance(5 * minute); d.state.Task(id) != nil {
+		t.Errorf("task = %v, expected a rejection after the timeout", d.state.Task(id))
+	}
+}
+
+func TestReleaseRecordsThePointOfALostInstance(t *testing.T) {
+	g := newGapTest(t, 2)
+	g.enterGap()
+	g.endGap()
+	g.returnCell(g.getPartner(), &pb.ContactReport{})
+	release := &pb.ClaimReport{IsLost: true, Claim: &pb.Claim{Dispatched: g.newClaim(0).Claim.Dispatched}, LastPoint: g.newPoint(1, 20, "p0-c0")}
+
+	g.returnCell("p0-c0", &pb.ContactReport{Claims: []*pb.ClaimReport{release}})
+
+	g.expectInstance("p0-c0", 4)
+	g.expectResumePoint(20)
+}
+
+func TestLaterDeadlineProlongsTheWaitForALostCell(t *testing.T) {
+	g := newGapTest(t, 2, func(spec *pb.Spec) { spec.Deadline -= 9*hour - 3*minute })
+	g.report(&pb.Report{Cell: "p0-c0", Kind: &pb.Report_Checkpoint{Checkpoint: g.newPoint(1, 60, "p0-c0")}}, pb.Refusal_REFUSAL_NONE)
+	g.enterGap()
+	g.fenceCell("p0-c0")
+	g.advance(10 * second)
+
+	key := &pb.TaskKey{Tenant: g.dispatched.Tenant, RequestId: g.dispatched.RequestId}
+	g.execute(&pb.Command{Kind: &pb.Command_Update{Update: &pb.AmendCommand{Key: key, Changes: &pb.Amendment{Deadline: g.now + 10*hour}}}}, pb.Refusal_REFUSAL_NONE)
+	g.advance(100 * second)
+
+	if g.expectResumePoint(60); ledger.IsStarted(g.getTask()) {
+		t.Errorf("task = %v, expected it to wait for its lost cell", g.getTask())
+	}
+}
