@@ -9,3 +9,6 @@
 **Fix.** The job's record keeps the point for as long as the schedule shows the instance, and the answer to the eviction carries it, as an [exit does](bug-exit-replaces-point.md).
 
 **Test.** `TestEvictionAtContactReportsTheLastPoint`, and the rule on saved work in `TestGapWorkload`.
+
+**In contact too.** In save seed 77000252, a job waited 12 s in a checkpoint call, because a maintenance had left too few holders. Its reservation ended meanwhile, and the eviction discarded the captured version with all of the job's work.
+An evicted instance now makes such a version its point (`TestEvictionReportsAVersionThatLacksItsCopies`).

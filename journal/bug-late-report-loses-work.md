@@ -30,6 +30,7 @@ Sweeps kept finding about one such seed in 600. Thirty of them had the causes be
 | A registration lists claims like results. The task collected from a cell that had none, and then forgot its fence, and with it the partner's result. | Several of the first row | Only the contact report starts a collection. | `TestRetainedClaimIsNotTakenForAResult` |
 | A deadline was extended during a wait, which kept the bound of the old slack. | Fleet 82001047 | An update restarts the wait. | `TestLaterDeadlineProlongsTheWaitForALostCell` |
 | The third fix let a stage be unblocked between its cell's registration, whose point was refused, and its release. | Fleet 82000083 | The release repeats the point. | `TestReleaseOfALostInstanceHasItsLastPoint`, `TestReleaseRecordsThePointOfALostInstance` |
+| A quarantined cell was fenced while it was connected, and the task was rejected while a slow link carried the job's end. | Pipelines 82001019 | The rejection of a waiting task asks a cell that has acknowledged nothing since the fence. | `TestRejectionAwaitsACellThatHasNotAcknowledgedTheFence` |
 
 **Not chosen.** A fence that counts as unanswered until a heartbeat echoes a later time. It delays every recall by up to a second, needs a new field, and keeps no stage. A stop takes one round trip and 100 ms, and needs no new state.
 

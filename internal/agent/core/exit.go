@@ -79,6 +79,9 @@ func (c *Cell) confirmStop(j *job) {
 		return
 	}
 	if ledger.IsEvicted(j.task) && j.phase != phaseAbsent {
+		if j.phase == phaseRunning {
+			c.persistPendingCommit(j) // A version that still lacks its copies is a point all the same.
+		}
 		c.removeInstance(j)
 		c.advanceAbsentJob(j)
 	}

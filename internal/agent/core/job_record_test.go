@@ -149,6 +149,22 @@ func TestEvictionAtContactReportsTheLastPoint(t *testing.T) {
 	}
 }
 
+func TestEvictionReportsAVersionThatLacksItsCopies(t *testing.T) {
+	h := newHarness(t)
+	task, _ := h.startJob(1, hour)
+	h.cell.RequestCheckpoint(1, 1)
+	h.cell.Advance(h.now)
+	h.capture(core.PurposeRequested)
+	task.Phase, task.Reservation, task.Eviction = pb.Phase_PHASE_STOPPING, nil, &pb.Eviction{TakesFootprint: true}
+
+	h.put(task)
+	h.elapse(second / 2)
+
+	if stop := takeReport(h, (*pb.Report).GetStop); stop.LastPoint.GetCheckpoint().GetContent().GetSequence() != 1 {
+		t.Errorf("stop = %v, expected the point of sequence 1", stop)
+	}
+}
+
 func TestPointOfADeletedObjectIsNotReported(t *testing.T) {
 	h, _, _ := startGrantedJob(t)
 	h.saveLocalPoint(1)

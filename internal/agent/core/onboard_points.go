@@ -39,8 +39,8 @@ func (j *job) hasOnlyLocalRequests() bool {
 // chooseOnboardPoint begins a version that needs no contact, if one is due. It returns false if chooseCommit has the choice.
 func (c *Cell) chooseOnboardPoint(j *job) bool {
 	pending, isRequested := j.commit, j.hasOnlyLocalRequests()
-	if !c.isSynchronized && pending != nil && pending.isCaptured && !pending.isPartOfMove() && j.savedPoint.GetCheckpoint().GetContent() != pending.content {
-		c.persistPoint(j) // The ledger may have recorded this version, and then adopts no resumption from an earlier one.
+	if !c.isSynchronized {
+		c.persistPendingCommit(j) // The ledger may have recorded this version, and then adopts no resumption from an earlier one.
 	}
 	if j.move != nil && j.move.hasBegun() || !isRequested && !c.isOnboardPointDue(j) {
 		return false
@@ -115,6 +115,13 @@ func (c *Cell) saveOnboardPoint(j *job) {
 	if answersRequest {
 		j.answeredRequestID = pending.requestID
 		c.effects.AcknowledgeRequests(j.id, pending.requestID)
+	}
+}
+
+// persistPendingCommit is persistPoint if the job has captured a version outside a move, which its record lacks.
+func (c *Cell) persistPendingCommit(j *job) {
+	if pending := j.commit; pending != nil && pending.isCaptured && !pending.isPartOfMove() && j.savedPoint.GetCheckpoint().GetContent() != pending.content {
+		c.persistPoint(j)
 	}
 }
 

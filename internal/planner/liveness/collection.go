@@ -124,11 +124,12 @@ func (m *Monitor) awaitResult(now int64, old, task *ledgerpb.Task) {
 	}
 }
 
-// mayHaveExitInTransit reports whether old runs on the cell of fenced, whose slow link may still be carrying the report of the job's end.
-// Heartbeats then keep the cell connected, although they are as late as that report. A rejection before RejectionMargin follows the cell's report of a stop.
+// mayHaveExitInTransit reports whether the cell of fenced has acknowledged nothing since the job of old was to stop, so that its link may still be carrying the job's end.
+// Heartbeats then keep the cell connected, although they are as late as that report. The rejection of a started task before RejectionMargin follows the cell's report of a stop.
 func (m *Monitor) mayHaveExitInTransit(now int64, old *ledgerpb.Task, fenced *ledgerpb.FencedInstance) bool {
-	return ledger.IsStarted(old) && old.Cell == fenced.Cell && !ledger.HasJobExited(old) && now >= old.Spec.Deadline-lifecycle.RejectionMargin &&
-		m.HasSlowLink(old.Cell) && m.HasReported(now, old.Cell) && !m.HasAcknowledged(now, old.Cell, fenced.StoppedAt)
+	mayRun := !ledger.IsStarted(old) && now > fenced.StoppedAt ||
+		old.Cell == fenced.Cell && !ledger.HasJobExited(old) && now >= old.Spec.Deadline-lifecycle.RejectionMargin && m.HasSlowLink(old.Cell)
+	return mayRun && m.HasReported(now, fenced.Cell) && !m.HasAcknowledged(now, fenced.Cell, fenced.StoppedAt)
 }
 
 // getRejectionCause returns the cause with which the task of fenced is rejected if no result arrives. It may be zero.
