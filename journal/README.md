@@ -723,6 +723,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Waiting results filled the leader's queue of reports | [bug-waiting-results-starve-reports](bug-waiting-results-starve-reports.md) |
 | After a failover, each idle webhook scanned the change feed | [bug-watchers-rescan-feed](bug-watchers-rescan-feed.md) |
 | A stalled TLS handshake leaked a connection of the leader | [bug-webhook-leaks-handshakes](bug-webhook-leaks-handshakes.md) |
+| A job's record named a point that was already deleted | [bug-record-names-deleted-point](bug-record-names-deleted-point.md) |
 | A task gave up work that its cell was about to report | [bug-late-report-loses-work](bug-late-report-loses-work.md) |
 | A restore discarded a point with staged outputs | [bug-restore-discards-staged-point](bug-restore-discards-staged-point.md) |
 | A restore retried a final failure, and lost its outputs | [bug-restore-retries-final-failure](bug-restore-retries-final-failure.md) |

@@ -1,12 +1,15 @@
 package agent
 
 import (
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/kobalt-orbital/umbra/internal/agent/core"
+	"github.com/kobalt-orbital/umbra/internal/checkpoint"
 	"github.com/kobalt-orbital/umbra/internal/fault"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -35,6 +38,17 @@ func expectSavedExitCount(t *testing.T, directory string, expected int) {
 	if actual := len(mustOpenExitLog(t, directory, nil).groupByCell()["p0-c0"]); actual != expected {
 		t.Fatalf("saved exits = %d, expected %d", actual, expected)
 	}
+}
+
+func TestRecordIsDurableBeforeAnEarlierPointIsDeleted(t *testing.T) {
+	directory := t.TempDir()
+	c := &cell{name: "p0-c0", store: checkpoint.NewStore(t.TempDir()), agent: &agent{exits: mustOpenExitLog(t, directory, nil)}}
+	c.agent.Logger = slog.New(slog.DiscardHandler)
+	c.agent.exits.saveExit(c.name, &ledgerpb.ExitReport{Instance: &ledgerpb.Instance{TaskId: 1, Epoch: 1}})
+
+	c.releaseObsoletePoint(t.Context(), &core.Operation{ID: 1, Obsolete: &ledgerpb.Content{Epoch: 1, Sequence: 1}})
+
+	expectSavedExitCount(t, directory, 1)
 }
 
 func TestExitLogContinuesAfterTornRecord(t *testing.T) {

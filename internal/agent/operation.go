@@ -250,9 +250,10 @@ func (c *cell) releaseOlderVersions(ctx context.Context, operation *core.Operati
 	}
 }
 
-// releaseObsoletePoint deletes operation.Obsolete. A failure costs only space, until the ledger records a later version.
+// releaseObsoletePoint deletes operation.Obsolete, once the job's record on the disk names a later point.
+// A failure costs only space, until the ledger records a later version.
 func (c *cell) releaseObsoletePoint(ctx context.Context, operation *core.Operation) {
-	if operation.Obsolete == nil {
+	if operation.Obsolete == nil || c.agent.exits.flush(0) != nil {
 		return
 	}
 	id := checkpoint.ObjectID(operation.ID)

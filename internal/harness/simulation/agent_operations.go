@@ -218,7 +218,9 @@ func (a *agent) captureJob(operation *core.Operation) (result core.Result) {
 	job.advanceTo(a.fleet.Now())
 	if operation.Obsolete != nil {
 		a.fleet.counters["points replaced out of contact"]++
-		a.cell.deleteVersions(operation.ID, func(content *ledgerpb.Content) bool { return ledger.CompareVersions(content, operation.Obsolete) == 0 })
+		a.Schedule(a.fleet.syncLatency+1, func() { // The agent first syncs the job's record.
+			a.cell.deleteVersions(operation.ID, func(content *ledgerpb.Content) bool { return ledger.CompareVersions(content, operation.Obsolete) == 0 })
+		})
 	}
 	if job.hasRun || job.share > 0 {
 		job.hasRun, job.stagedOutputs = false, append(job.stagedOutputs, a.stageOutput(&job.jobState))
