@@ -31,6 +31,9 @@ Sweeps kept finding about one such seed in 600. Thirty of them had the causes be
 | A deadline was extended during a wait, which kept the bound of the old slack. | Fleet 82001047 | An update restarts the wait. | `TestLaterDeadlineProlongsTheWaitForALostCell` |
 | The third fix let a stage be unblocked between its cell's registration, whose point was refused, and its release. | Fleet 82000083 | The release repeats the point. | `TestReleaseOfALostInstanceHasItsLastPoint`, `TestReleaseRecordsThePointOfALostInstance` |
 | A quarantined cell was fenced while it was connected, and the task was rejected while a slow link carried the job's end. | Pipelines 82001019 | The rejection of a waiting task asks a cell that has acknowledged nothing since the fence. | `TestRejectionAwaitsACellThatHasNotAcknowledgedTheFence` |
+| The source's claim had to wait for its partner, whose lost claim then fenced it. The agent dropped it together with its point. | Fleet 83000480 | A claim that is fenced without an answer is reported once more. | `TestClaimThatIsFencedWhileItWaitsIsReportedAgain` |
+| The wait for an early point had ended when its cell registered with a later one, which was dropped at once. | Gaps 83001866 | A new point restarts the wait, which also lasts as long as that of the fence. | `TestPointIsKeptWhileItsTaskWaitsForLaterWork` |
+| A reset cell claimed a job that its earlier process had released, and that release arrived first. | Gaps 83002452 | No job that awaits its partner is claimed. | `TestRestartedAgentClaimsNoJobThatAwaitsItsPartner` |
 
 **Not chosen.** A fence that counts as unanswered until a heartbeat echoes a later time. It delays every recall by up to a second, needs a new field, and keeps no stage. A stop takes one round trip and 100 ms, and needs no new state.
 

@@ -168,3 +168,15 @@ func TestLaterDeadlineProlongsTheWaitForALostCell(t *testing.T) {
 		t.Errorf("task = %v, expected it to wait for its lost cell", g.getTask())
 	}
 }
+
+// The point has 1 s of work, which alone is worth a wait of 4 s.
+func TestPointIsKeptWhileItsTaskWaitsForLaterWork(t *testing.T) {
+	g := newGapTest(t, 2)
+	g.report(&pb.Report{Cell: "p0-c0", Kind: &pb.Report_Checkpoint{Checkpoint: g.newPoint(1, 1, "p0-c0")}}, pb.Refusal_REFUSAL_NONE)
+	g.enterGap()
+
+	g.fenceCell("p0-c0")
+	g.advance(minute)
+
+	g.expectResumePoint(1)
+}

@@ -107,9 +107,12 @@ func (c *Cell) advanceClaim(j *job) bool {
 		if c.hasCollectableResult(j) {
 			c.endClaim(j)
 			c.saveJobRecord(j)
-		} else {
-			c.discardClaim(j)
+			return true
 		}
+		if !cl.isDecided && cl.reportNumber != 0 && !c.contact.isPending { // The planner takes the points of a claim that has had to wait only now.
+			c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_Claim{Claim: j.describeClaim()}})
+		}
+		c.discardClaim(j)
 		return true
 	case cl.HasResult && cl.reportNumber == 0 && (j.exit.GetInterrupted() || c.lacksObjectForResult(j)):
 		// The source may still deliver the result that this cell could not store.

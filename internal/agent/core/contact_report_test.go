@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
 	"github.com/kobalt-orbital/umbra/internal/driver"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -89,6 +90,30 @@ func TestSuccessOfAFencedClaimIsKeptAndOffered(t *testing.T) {
 	}
 	h.expectNoOperation(core.OperationStop)
 	h.expectNoOperation(core.OperationDelete)
+}
+
+func TestClaimThatIsFencedWhileItWaitsIsReportedAgain(t *testing.T) {
+	h, task, object := resumeAfterReset(t)
+	h.saveLocalPoint(2)
+	h.connect(task, object)
+	takeReport(h, (*pb.Report).GetClaim)
+	h.cell.ApplyRefusal(h.now, h.lastNumber, pb.Refusal_REFUSAL_CONFLICT)
+
+	h.apply(&agentpb.ScheduleUpdate{RemovedTaskIds: []uint64{1}})
+
+	if report := takeReport(h, (*pb.Report).GetClaim); report.LastPoint.GetInstance().GetEpoch() != 2 {
+		t.Errorf("report = %v, expected the point of epoch 2", report)
+	}
+}
+
+func TestRestartedAgentClaimsNoJobThatAwaitsItsPartner(t *testing.T) {
+	h, _, schedule := startGrantedJob(t)
+	h.saveLocalPoint(1)
+	schedule.Tasks[0].Dispatch.AwaitsPartner = true
+
+	if h = h.restart(schedule); h.cell.HasClaim(1) {
+		t.Error("HasClaim(1) = true, expected no claim of a job that may be released")
+	}
 }
 
 func TestReleaseOfALostInstanceHasItsLastPoint(t *testing.T) {

@@ -65,6 +65,7 @@ func (c *Cell) exportSchedule() *agentpb.ScheduleUpdate {
 }
 
 // restoreSchedule makes the cell follow schedule, which may be nil, and claims each job that has neither ended nor used its grant.
+// The earlier process may have released a job that awaits its partner.
 func (c *Cell) restoreSchedule(schedule *agentpb.ScheduleUpdate) {
 	if schedule == nil {
 		return
@@ -74,7 +75,7 @@ func (c *Cell) restoreSchedule(schedule *agentpb.ScheduleUpdate) {
 	for _, task := range schedule.Tasks {
 		j, epoch := c.findJob(task.Id), ledger.GetGrantedEpoch(task, c.config.Name)
 		c.discardObsoleteRecord(j, task)
-		if epoch == 0 || task.Cell != c.config.Name || task.Phase != ledger.PhaseActive || j.claim != nil || j.phase != phaseAbsent {
+		if epoch == 0 || task.Cell != c.config.Name || task.Phase != ledger.PhaseActive || task.Dispatch.AwaitsPartner || j.claim != nil || j.phase != phaseAbsent {
 			continue
 		}
 		resumePoint := &ledgerpb.CheckpointReport{Checkpoint: ledger.GetResumePoint(task)}

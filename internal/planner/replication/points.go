@@ -61,7 +61,7 @@ func (m *Manager) addPoint(transaction *ledgerpb.Transaction, task *ledgerpb.Tas
 	if !slices.Equal(point.Content.StateTree, ledger.GetResumePoint(task).GetContent().GetStateTree()) {
 		recovery.FailedResumeCount = 0
 	}
-	recovery.Points = append(slices.Clip(recovery.Points), point)
+	recovery.Points, recovery.WaitUntil = append(slices.Clip(recovery.Points), point), 0
 	recovery.LastVersion = &ledgerpb.Content{Epoch: point.Content.Epoch, Sequence: point.Content.Sequence}
 	m.syncPoints(task, object)
 	return nil
@@ -182,7 +182,7 @@ func (m *Manager) resolveResumePoint(now int64, task *ledgerpb.Task, object *led
 		if task.Recovery.WaitUntil == 0 {
 			lifecycle.EditRecovery(task).WaitUntil = now + computeResetWait(now, task, fallback)
 		}
-		if now < task.Recovery.WaitUntil {
+		if now < task.Recovery.WaitUntil || m.awaitsFencedHolder(now, task, object, last) {
 			return
 		}
 	}
@@ -190,6 +190,12 @@ func (m *Manager) resolveResumePoint(now int64, task *ledgerpb.Task, object *led
 	lifecycle.ReleaseCell(now, task)
 	lifecycle.RewindProgress(now, task)
 	m.planner.DecideOrReject(now, task, umbrav1.ReasonCode_REASON_CODE_CELL_LOST)
+}
+
+// awaitsFencedHolder reports whether the task waits for a holder of point anyway, since that may have later work.
+func (m *Manager) awaitsFencedHolder(now int64, task *ledgerpb.Task, object *ledgerpb.Object, point *ledgerpb.Checkpoint) bool {
+	return now < ledger.GetFencedInstance(task).GetWaitUntil() && slices.ContainsFunc(m.listPointHolders(object, point.Content, ledgerpb.Liveness_LIVENESS_LOST),
+		func(name string) bool { return m.planner.MayReturnWork(now, task, name) })
 }
 
 // areAllowedPlatformsSilent reports whether the task is restricted to platforms of which no cell is connected.
