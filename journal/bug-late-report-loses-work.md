@@ -34,6 +34,7 @@ Sweeps kept finding about one such seed in 600. Thirty of them had the causes be
 | The source's claim had to wait for its partner, whose lost claim then fenced it. The agent dropped it together with its point. | Fleet 83000480 | A claim that is fenced without an answer is reported once more. | `TestClaimThatIsFencedWhileItWaitsIsReportedAgain` |
 | The wait for an early point had ended when its cell registered with a later one, which was dropped at once. | Gaps 83001866 | A new point restarts the wait, which also lasts as long as that of the fence. | `TestPointIsKeptWhileItsTaskWaitsForLaterWork` |
 | A reset cell claimed a job that its earlier process had released, and that release arrived first. | Gaps 83002452 | No job that awaits its partner is claimed. | `TestRestartedAgentClaimsNoJobThatAwaitsItsPartner` |
+| Both cells of a fence had the result. The second deleted its copy, and the first then lost its own. | Fleet 83002077 | The second becomes `Dispatch.result_holder`, as it does without a fence. | `TestPartnerKeepsItsResultWhileAFencedCellDeliversTheSame` |
 
 **Not chosen.** A fence that counts as unanswered until a heartbeat echoes a later time. It delays every recall by up to a second, needs a new field, and keeps no stage. A stop takes one round trip and 100 ms, and needs no new state.
 

@@ -42,12 +42,7 @@ func (p *Planner) resolveDispatch(now int64, cellName string, report *ledgerpb.C
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_CONFLICT, "the partner %q of task %d has yet to report", old.Dispatch.Partner, old.Id)
 	}
 	if claim.HasResult && ledger.HasJobExited(old) && p.hasReported(now, old.Cell) && !ledger.IsQuarantined(p.state.Cell(old.Cell).Record) {
-		if old.Dispatch.ResultHolder == "" {
-			task := lifecycle.CopyTask(old)
-			dispatch := gaps.EditDispatch(task)
-			dispatch.ResultHolder, dispatch.ResultEpoch = cellName, claim.Epoch
-			_ = p.committer.CommitTasks(now, task)
-		}
+		p.liveness.RecordResultHolder(now, old, cellName, claim.Epoch)
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_CONFLICT, "cell %q is delivering the result of task %d", old.Cell, old.Id)
 	}
 	if isRelease && claim.ResumePoint == nil {

@@ -180,3 +180,20 @@ func TestPointIsKeptWhileItsTaskWaitsForLaterWork(t *testing.T) {
 
 	g.expectResumePoint(1)
 }
+
+func TestPartnerKeepsItsResultWhileAFencedCellDeliversTheSame(t *testing.T) {
+	g := newGapTest(t, 2)
+	g.enterGap()
+	g.fenceCell("p0-c0")
+	g.endGap()
+	id, offered := g.dispatched.Id, &pb.Instance{TaskId: g.dispatched.Id, Epoch: 3}
+	g.returnCell("p0-c0", &pb.ContactReport{Ended: []*pb.Instance{{TaskId: id, Epoch: 1}}})
+	g.returnCell(g.getPartner(), &pb.ContactReport{Ended: []*pb.Instance{offered}})
+	g.report(&pb.Report{Cell: g.getPartner(), Kind: &pb.Report_JobEnd{JobEnd: &pb.JobEndReport{Instance: offered}}}, pb.Refusal_REFUSAL_CONFLICT)
+
+	g.replaceDisks("p0-c0")
+
+	if task := g.getTask(); !ledger.IsCollecting(task) || task.Cell != g.getPartner() {
+		t.Errorf("task = %v, expected it to collect the result of %s", task, g.getPartner())
+	}
+}

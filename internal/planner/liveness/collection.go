@@ -38,7 +38,8 @@ func (m *Monitor) CollectResult(now int64, cellName string, instance *ledgerpb.I
 		return
 	}
 	if ledger.IsStarted(old) && old.FencedInstance.HasExited && m.HasReported(now, old.Cell) {
-		return // Both cells have the result.
+		m.RecordResultHolder(now, old, cellName, instance.Epoch)
+		return
 	}
 	task, fenced := lifecycle.CopyTask(old), ledger.ViewFenceFrom(lifecycle.DescribeFence(now, old), cellName)
 	fenced.HasExited = true
@@ -53,6 +54,17 @@ func (m *Monitor) CollectResult(now int64, cellName string, instance *ledgerpb.I
 	default:
 		startCollection(now, task, fenced, umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET)
 	}
+	_ = m.committer.CommitTasks(now, task)
+}
+
+// RecordResultHolder notes that the named cell has a second copy of the result that old delivers, under epoch. It keeps that until the task has finished.
+func (m *Monitor) RecordResultHolder(now int64, old *ledgerpb.Task, cellName string, epoch uint64) {
+	if ledger.GetDispatch(old).GetResultHolder() != "" {
+		return
+	}
+	task := lifecycle.CopyTask(old)
+	task.Dispatch = ledger.CopyMessage(cmp.Or(ledger.GetDispatch(old), &ledgerpb.Dispatch{Epoch: old.Epoch, Start: min(now, old.StartedAt)}))
+	task.Dispatch.ResultHolder, task.Dispatch.ResultEpoch = cellName, epoch
 	_ = m.committer.CommitTasks(now, task)
 }
 

@@ -126,8 +126,8 @@ func (m *Monitor) RestartWaits(now int64, task *ledgerpb.Task) {
 // MayReturnWork reports whether the named cell may have a point or a result of a fenced instance that the task can still take. task may be nil.
 func (m *Monitor) MayReturnWork(now int64, task *ledgerpb.Task, cellName string) bool {
 	fenced := ledger.ViewFenceFrom(ledger.GetFencedInstance(task), cellName)
-	if fenced == nil {
-		return ledger.GetDispatch(task).GetResultHolder() == cellName
+	if isHolder := ledger.GetDispatch(task).GetResultHolder() == cellName; isHolder || fenced == nil {
+		return isHolder
 	}
 	cell := m.state.Cell(cellName)
 	return cell != nil && !m.HasReported(now, cellName) && (!isGone(cell.Record) || now < fenced.WaitUntil) && (m.isLinkSuspected(now, cell) || m.mayBeInReset(now, cell, fenced))
