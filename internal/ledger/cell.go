@@ -38,7 +38,9 @@ type Cell struct {
 
 	state    *State
 	capacity timeline.Load
-	leases   leaseLayer
+	// limits caches the result of GetCustomerLimits, or is nil.
+	limits []timeline.Limit
+	leases leaseLayer
 	// jobSamples has one element for each instance of minSampledDuration or more, in order of id.
 	jobSamples []jobSample
 	// evictedCount and endedCount are the parts of JobCount for which IsEvicted and HasJobExited hold.
@@ -147,6 +149,14 @@ func ComputeCustomerLimits(cell *ledgerpb.Cell) []timeline.Limit {
 	return excludeMaintenance(limits, cell.MaintenanceWindows)
 }
 
+// GetCustomerLimits is ComputeCustomerLimits of the cell's record, which it caches. The slice is read-only.
+func (c *Cell) GetCustomerLimits() []timeline.Limit {
+	if c.limits == nil {
+		c.limits = ComputeCustomerLimits(c.Record)
+	}
+	return c.limits
+}
+
 // AddReservations adds everything but the storage of replicas that task reserves on the named
 // cell to budget, multiplied by sign, which is 1 or -1.
 func AddReservations(budget *timeline.Timeline, task *ledgerpb.Task, cellName string, sign int64) {
@@ -176,14 +186,54 @@ func AddReservations(budget *timeline.Timeline, task *ledgerpb.Task, cellName st
 	}
 }
 
-// countTask adds task to the cell's timeline, samples and totals, multiplied by sign, which is 1 or -1.
-func (c *Cell) countTask(task *ledgerpb.Task, sign int64) {
-	AddReservations(&c.Timeline, task, c.Name, sign)
-	c.sampleJob(task, sign)
-	c.countTotals(task, sign)
+// ReplaceReservations is AddReservations of old with a sign of -1, and of task with 1. Either may be nil.
+func ReplaceReservations(budget *timeline.Timeline, old, task *ledgerpb.Task, cellName string) {
+	if old.GetCell() == cellName && task.GetCell() == cellName && haveEqualSegments(old.Reservation, task.Reservation) &&
+		GetOccupation(old, cellName) == GetOccupation(task, cellName) {
+		return
+	}
+	if old != nil {
+		AddReservations(budget, old, cellName, -1)
+	}
+	if task != nil {
+		AddReservations(budget, task, cellName, 1)
+	}
 }
 
-// countTotals is the part of countTask that a PreparedChange lacks.
+func haveEqualSegments(a, b []*ledgerpb.Segment) bool {
+	return slices.EqualFunc(a, b, func(a, b *ledgerpb.Segment) bool {
+		return a == b || a.Start == b.Start && a.End == b.End && a.Power == b.Power && a.Heat == b.Heat
+	})
+}
+
+// replaceTask replaces old by task in the cell's timeline, samples and totals. Each counts only if it is on the cell, and may be nil.
+// With isPrepared, the timeline and the samples already have task.
+func (c *Cell) replaceTask(old, task *ledgerpb.Task, isPrepared bool) {
+	if !isOnCell(old, c.Name) {
+		old = nil
+		c.taskIDs.Add(task.Id)
+	} else if !isOnCell(task, c.Name) {
+		task = nil
+		c.taskIDs.Remove(old.Id)
+	}
+	if !isPrepared {
+		ReplaceReservations(&c.Timeline, old, task, c.Name)
+	}
+	countTask := func(record *ledgerpb.Task, sign int64) {
+		if record == nil {
+			return
+		}
+		if !isPrepared {
+			c.sampleJob(record, sign)
+		}
+		c.countTotals(record, sign)
+	}
+	countTask(old, -1)
+	countTask(task, 1)
+	c.leases.replaceLoad(old, task, c.Name)
+}
+
+// countTotals adds task to the cell's totals, multiplied by sign, which is 1 or -1.
 func (c *Cell) countTotals(task *ledgerpb.Task, sign int64) {
 	c.changeCount++
 	if task.Status != ledgerpb.Status_STATUS_STARTED {
@@ -211,8 +261,22 @@ func (c *Cell) countTotals(task *ledgerpb.Task, sign int64) {
 	c.UnpackedStorage += unpackedStorage
 }
 
-// restoreTimeline recomputes the timeline from the records, if Trim has discarded the step that contains time.
+// trimTimelines discards the steps that end at or before now.
+func (c *Cell) trimTimelines(now int64) {
+	c.Timeline.Trim(now)
+	if c.leases.budget != nil {
+		c.leases.budget.Trim(now)
+	}
+}
+
+// restoreTimeline recomputes each timeline from the records, if Trim has discarded the step that contains time.
 func (c *Cell) restoreTimeline(time int64) {
+	if c.leases.budget != nil && time < c.leases.budget.Start() {
+		*c.leases.budget = timeline.New()
+		for task := range c.Tasks() {
+			ReplaceLeasedLoad(c.leases.budget, nil, task, c.Name)
+		}
+	}
 	if time >= c.Timeline.Start() {
 		return
 	}

@@ -231,7 +231,7 @@ func (s *State) putCell(replacement Replacement[ledgerpb.Cell], isPrepared bool)
 	cell.Record, cell.isLost = record, record.Liveness == ledgerpb.Liveness_LIVENESS_LOST
 	if old := replacement.Old; old == nil || old.Telemetry != record.Telemetry || old.Agent != record.Agent || !slices.Equal(old.Limits, record.Limits) ||
 		!slices.Equal(old.MaintenanceWindows, record.MaintenanceWindows) {
-		cell.capacity = GetCapacity(record)
+		cell.capacity, cell.limits = GetCapacity(record), nil
 		if !isPrepared {
 			cell.Timeline.SetLimits(ComputeCustomerLimits(record))
 		}
@@ -252,23 +252,10 @@ func (s *State) countDurableCell(cell *ledgerpb.Cell, delta int) {
 // replaceTask installs a task's new record. preparedCell, which may be nil, already has its timeline and samples, and all cells their storage.
 func (s *State) replaceTask(replacement Replacement[ledgerpb.Task], preparedCell *Cell) {
 	old, task := replacement.Old, replacement.New
-	countTask := func(cell *Cell, record *ledgerpb.Task, sign int64) {
-		if cell == preparedCell {
-			cell.countTotals(record, sign)
-		} else {
-			cell.countTask(record, sign)
-		}
-	}
-	s.visitTaskCells(old, func(cell *Cell) {
-		countTask(cell, old, -1)
-		if !isOnCell(task, cell.Name) {
-			cell.taskIDs.Remove(old.Id)
-		}
-	})
+	s.visitTaskCells(old, func(cell *Cell) { cell.replaceTask(old, task, cell == preparedCell) })
 	s.visitTaskCells(task, func(cell *Cell) {
-		countTask(cell, task, 1)
 		if !isOnCell(old, cell.Name) {
-			cell.taskIDs.Add(task.Id)
+			cell.replaceTask(nil, task, cell == preparedCell)
 		}
 	})
 	if preparedCell == nil {

@@ -129,7 +129,7 @@ func (s *State) checkTotals(change *Change) error {
 func checkCellBudget(cell *Cell, now int64) error {
 	name := cell.Name
 	cell.restoreTimeline(now)
-	cell.Timeline.Trim(now)
+	cell.trimTimelines(now)
 	if step, found := cell.Timeline.FindOvercommit(now); found {
 		return fmt.Errorf("cell %q at time %d: reserved=%+v limit=%+v: %w",
 			name, max(now, step.Start), step.Reserved, step.Limit, ErrOvercommitted)

@@ -1,10 +1,10 @@
 package ledger
 
 import (
+	"reflect"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -32,13 +32,15 @@ func isCompactable(task *ledgerpb.Task, encoded []byte) bool {
 
 // CopyMessage returns a copy of message that shares its nested messages, lists and maps.
 func CopyMessage[M proto.Message](message M) M {
-	source := message.ProtoReflect()
-	copied := source.New()
-	source.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
-		copied.Set(field, value)
-		return true
-	})
-	copied.SetUnknown(source.GetUnknown())
+	copied := message.ProtoReflect().New()
+	copied.SetUnknown(message.ProtoReflect().GetUnknown())
+	// This is faster than protoreflect's Range. It leaves out the unexported fields, which an encoder may be writing.
+	source, target := reflect.ValueOf(message).Elem(), reflect.ValueOf(copied.Interface()).Elem()
+	for index := 0; source.IsValid() && index < source.NumField(); index++ {
+		if field := source.Field(index); field.CanSet() {
+			target.Field(index).Set(field)
+		}
+	}
 	return copied.Interface().(M)
 }
 

@@ -16,8 +16,9 @@ import (
 // leaseLayer sums the leases of a cell.
 type leaseLayer struct {
 	// budget has no limits. It is nil while the cell has neither a lease nor a lender.
-	budget      *timeline.Timeline
-	lesseeIDs   IDSet
+	budget *timeline.Timeline
+	// lessees is in order of id.
+	lessees     []InstanceSummary
 	lenderCount int
 	footprint   timeline.Load
 	// evictionCount counts the other instances for which HasScheduledEviction holds.
@@ -55,13 +56,8 @@ func HasStableLease(task *ledgerpb.Task) bool {
 // HasUnstableInstances reports whether the cell has a revocable instance for which HasStableLease does not hold.
 func (c *Cell) HasUnstableInstances() bool { return c.leases.unstableCount > 0 }
 
-// Lessees yields, in order of id, the revocable instances of the cell that have a lease.
-func (c *Cell) Lessees() iter.Seq[*ledgerpb.Task] {
-	return readRecords(c.leases.lesseeIDs, c.state.Task)
-}
-
 // HasLeases reports whether an instance on the cell has a lease.
-func (c *Cell) HasLeases() bool { return len(c.leases.lesseeIDs) > 0 }
+func (c *Cell) HasLeases() bool { return len(c.leases.lessees) > 0 }
 
 // HasRevocableInstances reports whether IsRevocable holds for a task of the cell.
 func (c *Cell) HasRevocableInstances() bool { return c.HasLeases() || c.leases.evictionCount > 0 }
@@ -82,6 +78,11 @@ func (c *Cell) AddLeases(budget *timeline.Timeline, now int64) {
 		grant.Load.Power, grant.Load.Heat = max(0, grant.Load.Power), max(0, grant.Load.Heat)
 		budget.AddGrant(grant)
 	}
+}
+
+// CopyLeasedBudget sets budget to the cell's timeline from now on, with AddLeases.
+func (c *Cell) CopyLeasedBudget(budget *timeline.Timeline, now int64) {
+	budget.CopySum(&c.Timeline, c.leases.getBudget(), now, 0)
 }
 
 // listGrants yields the sum of the leases from now on.
@@ -114,20 +115,33 @@ var emptyBudget = timeline.New()
 func (l *leaseLayer) getBudget() *timeline.Timeline { return cmp.Or(l.budget, &emptyBudget) }
 
 func isLessee(task *ledgerpb.Task, cellName string) bool {
-	return task.Lease != nil && task.Cell == cellName && IsRevocable(task)
+	return task.GetLease() != nil && task.Cell == cellName && IsRevocable(task)
 }
 
-// AddToLeaseLayer adds to layer what task, an instance on the named cell or moving to it, has in the lease layer of that cell, multiplied by sign.
-func AddToLeaseLayer(layer *timeline.Timeline, task *ledgerpb.Task, cellName string, sign int64) {
-	if isLessee(task, cellName) {
-		layer.Add(0, timeline.Forever, GetInstanceFootprint(task.Spec).Times(sign))
-	} else if !IsLending(task) {
+// ReplaceLeasedLoad replaces old by task in layer, the lease layer of the named cell. Each is nil, or on that cell or moving to it.
+func ReplaceLeasedLoad(layer *timeline.Timeline, old, task *ledgerpb.Task, cellName string) {
+	layer.Add(0, timeline.Forever, getLeasedFootprint(task, cellName).Minus(getLeasedFootprint(old, cellName)))
+	hasOld, hasNew := isLessee(old, cellName) || IsLending(old), isLessee(task, cellName) || IsLending(task)
+	if hasOld && hasNew && old.Cell == cellName && task.Cell == cellName && old.NeededPower == task.NeededPower &&
+		(old.Lease == nil) == (task.Lease == nil) && haveEqualSegments(GetProfile(old), GetProfile(task)) {
 		return
 	}
-	AddLeasedLoad(layer, task, cellName, sign)
+	if hasOld {
+		AddLeasedLoad(layer, old, cellName, -1)
+	}
+	if hasNew {
+		AddLeasedLoad(layer, task, cellName, 1)
+	}
 }
 
-// countTask adds task, an instance on the layer's cell or moving to it, multiplied by sign, which is 1 or -1.
+func getLeasedFootprint(task *ledgerpb.Task, cellName string) timeline.Load {
+	if !isLessee(task, cellName) {
+		return timeline.Load{}
+	}
+	return GetInstanceFootprint(task.Spec)
+}
+
+// countTask adds task, an instance on the layer's cell or moving to it, to the counts, multiplied by sign, which is 1 or -1.
 func (l *leaseLayer) countTask(task *ledgerpb.Task, cellName string, sign int64) {
 	if task.Cell == cellName && IsRevocable(task) {
 		if !HasStableLease(task) {
@@ -142,13 +156,13 @@ func (l *leaseLayer) countTask(task *ledgerpb.Task, cellName string, sign int64)
 	}
 	if isLessee(task, cellName) {
 		l.footprint = l.footprint.Plus(GetInstanceFootprint(task.Spec).Times(sign))
-		if sign > 0 {
-			l.lesseeIDs.Add(task.Id)
-		} else {
-			l.lesseeIDs.Remove(task.Id)
-		}
+		l.countLessee(task.Id, sign)
 	}
-	if len(l.lesseeIDs)+l.lenderCount == 0 {
+}
+
+// replaceLoad completes the replacement of old by task, after countTask of both. It takes the arguments of ReplaceLeasedLoad.
+func (l *leaseLayer) replaceLoad(old, task *ledgerpb.Task, cellName string) {
+	if len(l.lessees)+l.lenderCount == 0 {
 		l.budget = nil
 		return
 	}
@@ -156,7 +170,7 @@ func (l *leaseLayer) countTask(task *ledgerpb.Task, cellName string, sign int64)
 		budget := timeline.New()
 		l.budget = &budget
 	}
-	AddToLeaseLayer(l.budget, task, cellName, sign)
+	ReplaceLeasedLoad(l.budget, old, task, cellName)
 }
 
 // checkLeases returns an error if the cell's leases need more than its reservations leave free or lend.

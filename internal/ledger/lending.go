@@ -71,5 +71,5 @@ func (c *Cell) FindNextSpareChange(time int64) int64 {
 
 // CopySpareBudget sets budget to the reservations and the lease layer from now on, in which a new lease must fit.
 func (c *Cell) CopySpareBudget(budget *timeline.Timeline, now int64) {
-	budget.CopySum(&c.Timeline, c.leases.getBudget(), now)
+	budget.CopySum(&c.Timeline, c.leases.getBudget(), now, timeline.NoMinimum)
 }

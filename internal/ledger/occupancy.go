@@ -185,10 +185,14 @@ func (s *State) appendStorageChanges(changes []storageChange, old, task *ledgerp
 	for cell := range s.listStorageCells(task) {
 		appendReservation(cell, task, 1)
 	}
-	object, start, end, sign := s.objects[cmp.Or(task, old).Id], GetStorageEnd(old), GetStorageEnd(task), int64(1)
+	start, end, sign := GetStorageEnd(old), GetStorageEnd(task), int64(1)
+	if end == start {
+		return changes
+	}
 	if end < start {
 		start, end, sign = end, start, -1
 	}
+	object := s.objects[cmp.Or(task, old).Id]
 	for _, replica := range object.GetReplicas() {
 		changes = append(changes, storageChange{s.cells.Get(replica.Cell), start, end, sign * object.ReservedBytes})
 	}

@@ -50,8 +50,7 @@ func (f *fixture) expectDerivedState(t *testing.T) {
 		expected := Cell{Name: cell.Name, Record: cell.Record, Timeline: timeline.New(), state: f.State, objectIDs: cell.objectIDs, storageTaskIDs: cell.storageTaskIDs}
 		expected.Timeline.SetLimits(ComputeCustomerLimits(cell.Record))
 		for task := range cell.Tasks() {
-			expected.countTask(task, 1)
-			expected.taskIDs.Add(task.Id)
+			expected.replaceTask(nil, task, false)
 		}
 		expected.restoreStorage()
 		var steps, expectedSteps timeline.Timeline

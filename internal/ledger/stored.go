@@ -125,9 +125,7 @@ func (s *State) addToCells(tasks []*ledgerpb.Task, partition uint64) {
 	for _, task := range tasks {
 		for _, name := range [...]string{task.Cell, task.Move.GetTarget()} {
 			if name != "" && hashindex.HashName(name)%cellPartitionCount == partition {
-				cell := s.cells.Get(name)
-				cell.countTask(task, 1)
-				cell.taskIDs.Add(task.Id)
+				s.cells.Get(name).replaceTask(nil, task, false)
 			}
 		}
 	}

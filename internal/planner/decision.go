@@ -70,9 +70,9 @@ func (p *Planner) findLeasedResource(now int64, task *ledgerpb.Task, cell *cellE
 		return lifecycle.Cause{}, false
 	}
 	if cell.HasLeases() {
-		budget := cell.Timeline.Clone()
-		ledger.AddReservations(&budget, task, cell.name, -1)
-		cell.AddLeases(&budget, now)
+		budget := &p.scratch.leasedBudget
+		cell.CopyLeasedBudget(budget, now)
+		ledger.AddReservations(budget, task, cell.name, -1)
 		if shortfall, _ := budget.FindShortfall(requested); shortfall.IsFound() {
 			return lifecycle.ToCause(shortfall)
 		}

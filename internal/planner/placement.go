@@ -141,8 +141,7 @@ func (s *search) getDelayedProfile() ([]timeline.Grant, bool) {
 // displacesLease reports whether profile, a fit of demand on cell, takes something from a lease there.
 func (p *Planner) displacesLease(now int64, cell *cellEntry, demand *timeline.Demand, profile []timeline.Grant) bool {
 	budget := &p.scratch.budget
-	budget.CopyFrom(&cell.Timeline, now)
-	cell.AddLeases(budget, now)
+	cell.CopyLeasedBudget(budget, now)
 	return !budget.CanReserve(demand.GetOccupation(profile)) || slices.ContainsFunc(profile, func(grant timeline.Grant) bool { return !budget.CanReserve(grant) })
 }
 

@@ -83,6 +83,7 @@ type Planner struct {
 // scratch holds buffers that each search for a placement reuses.
 type scratch struct {
 	budget        timeline.Timeline
+	leasedBudget  timeline.Timeline
 	profile, best []timeline.Grant
 	cursors       []queueCursor
 	tasks         []*ledgerpb.Task

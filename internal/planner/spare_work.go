@@ -112,15 +112,15 @@ func (c *cellEntry) hasSpareWork(now int64, demand *timeline.Demand, relocatedPo
 
 // integrateLimits sets the power and the heat of horizons, which are in ascending order of time.
 func (c *cellEntry) integrateLimits(now int64, horizons []horizon) {
-	steps, sum := c.Timeline.Steps(now), horizon{time: now}
+	limits, sum := c.GetCustomerLimits(), horizon{time: now}
 	for index := range horizons {
-		for sum.time < horizons[index].time {
-			limit, end := &steps[0].Limit, horizons[index].time
-			if len(steps) > 1 && steps[1].Start <= end {
-				steps, end = steps[1:], steps[1].Start
+		for len(limits) > 0 && sum.time < horizons[index].time {
+			limit, end := &limits[0].Load, horizons[index].time
+			if len(limits) > 1 && limits[1].Start <= end {
+				limits, end = limits[1:], max(now, limits[1].Start)
 			}
 			sum = horizon{end, sum.power + min(limit.Power/1000, maxSummedWatts)*(end-sum.time), sum.heat + min(limit.Heat/1000, maxSummedWatts)*(end-sum.time)}
 		}
-		horizons[index] = sum
+		horizons[index].power, horizons[index].heat = sum.power, sum.heat
 	}
 }

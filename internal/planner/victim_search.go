@@ -80,7 +80,7 @@ func (p *Planner) countPreemptionProbes(task *ledgerpb.Task, rank ledgerpb.Rank,
 
 // newCellPlan returns a tentative copy of the cell. It reuses the storage of the last one, unless retainLastPlan has taken that.
 func (p *Planner) newCellPlan(now int64, cell *cellEntry) *preemption.Plan {
-	p.scratch.tasks = slices.AppendSeq(p.scratch.tasks[:0], cell.Tasks())
+	p.scratch.tasks = slices.AppendSeq(p.scratch.tasks[:0], cell.TasksWithoutLease)
 	p.prefetchRecords(p.scratch.tasks)
 	plan := &p.scratch.plans[p.scratch.planIndex]
 	plan.Reset(&planHost{planner: p, cell: cell}, now, cell.Cell, p.scratch.tasks)

@@ -1,7 +1,13 @@
 package timeline
 
-// CopySum is CopyFrom of base, followed by Add of each reservation of layer. It only reads base and layer, neither of which may be t. layer has no deferred storage.
-func (t *Timeline) CopySum(base, layer *Timeline, from int64) {
+import "math"
+
+// NoMinimum is the minDraw with which CopySum adds a layer as it is.
+const NoMinimum = math.MinInt64
+
+// CopySum is CopyFrom of base, followed by Add of each reservation of layer, with a power and a heat of at least minDraw.
+// It only reads base and layer, neither of which may be t. layer has no deferred storage.
+func (t *Timeline) CopySum(base, layer *Timeline, from, minDraw int64) {
 	from = max(from, base.Start())
 	baseSteps, layerSteps := base.steps[base.findStep(from):], layer.steps[layer.findStep(from):]
 	maxCount := len(baseSteps) + len(layerSteps)
@@ -14,7 +20,10 @@ func (t *Timeline) CopySum(base, layer *Timeline, from int64) {
 		step := &steps[count]
 		*step = baseSteps[0]
 		step.Start = time
-		step.Reserved.add(&layerSteps[0].Reserved)
+		added := &layerSteps[0].Reserved
+		step.Reserved.Power += max(minDraw, added.Power)
+		step.Reserved.Heat += max(minDraw, added.Heat)
+		step.Reserved.footprint.add(&added.footprint)
 		minFree = min(minFree, step.Limit.Power-step.Reserved.Power, step.Limit.Heat-step.Reserved.Heat)
 		if count == 0 || !haveEqualLoads(&steps[count-1], step) {
 			count++

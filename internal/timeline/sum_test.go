@@ -31,7 +31,7 @@ func TestSumEqualsSingleAdditions(t *testing.T) {
 			layer.AddGrant(grant)
 			expected.AddGrant(grant)
 		}
-		actual.CopySum(&base, &layer, from)
+		actual.CopySum(&base, &layer, from, NoMinimum)
 		_, isExpectedOvercommitted := expected.FindOvercommit(from)
 		if _, isOvercommitted := actual.FindOvercommit(from); !slices.Equal(actual.Steps(0), expected.Steps(0)) || isOvercommitted != isExpectedOvercommitted {
 			t.Fatalf("seed %d: steps = %v with overcommit %v, expected %v with %v", seed, actual.Steps(0), isOvercommitted, expected.Steps(0), isExpectedOvercommitted)

@@ -37,7 +37,8 @@ func NewLeaseDemand(now int64, task *ledgerpb.Task) timeline.Demand {
 
 // ComputeSlack returns for how many milliseconds a started task could be suspended from now on, and still meet its deadline.
 func ComputeSlack(now int64, task *ledgerpb.Task) int64 {
-	return task.Spec.Deadline - now - lifecycle.ComputeRemainingWork(now, task)/task.Spec.Power
+	summary := ledger.SummarizeInstance(now, task)
+	return summary.ComputeSlack(now)
 }
 
 // rankedBorrower is the index of an occupant with its slack.
@@ -49,8 +50,8 @@ type rankedBorrower struct {
 // listBorrowersBySlack returns the borrowing occupants in ascending order of slack, and then of index.
 func (r *reconciliation) listBorrowersBySlack() []rankedBorrower {
 	for index := range r.occupants {
-		if task := r.occupants[index].task; ledger.IsBorrowing(task) {
-			r.borrowers = append(r.borrowers, rankedBorrower{index, ComputeSlack(r.now, task)})
+		if o := &r.occupants[index]; o.isBorrowing {
+			r.borrowers = append(r.borrowers, rankedBorrower{index, o.slack})
 		}
 	}
 	slices.SortFunc(r.borrowers, func(a, b rankedBorrower) int { return cmp.Or(cmp.Compare(a.slack, b.slack), a.index-b.index) })

@@ -83,7 +83,7 @@ func (r *reconciliation) allotFirmPower() {
 // allotSparePower sets the profiles of the other leases, from the power that is still free or is lent.
 // Stable leases whose turns come first keep their profiles if they fit together. So it begins with all in the budget, and takes out the last ones.
 func (r *reconciliation) allotSparePower() {
-	r.sum.CopySum(&r.budget, &r.leases, r.now)
+	r.sum.CopySum(&r.budget, &r.leases, r.now, timeline.NoMinimum)
 	r.budget, r.sum = r.sum, r.budget
 	turns := r.listTurns()
 	keptCount := 0
@@ -91,17 +91,17 @@ func (r *reconciliation) allotSparePower() {
 		keptCount++
 	}
 	for _, o := range turns[keptCount:] {
-		ledger.AddLeasedLoad(&r.budget, o.task, r.cell.Name, -1)
+		r.removeLease(o)
 	}
 	for step, isOvercommitted := r.budget.FindOvercommit(r.now); isOvercommitted && keptCount > 0; step, isOvercommitted = r.budget.FindOvercommit(step.Start) {
 		keptCount--
-		ledger.AddLeasedLoad(&r.budget, turns[keptCount].task, r.cell.Name, -1)
+		r.removeLease(turns[keptCount])
 	}
 	for index, o := range turns {
 		switch {
 		case index < keptCount:
 			o.isUnchanged = true
-		case ledger.IsBorrowing(o.task):
+		case o.isBorrowing:
 			r.allotBorrowedPower(o)
 		default:
 			r.allotPower(o, o.task.Lease.Segments)
@@ -115,10 +115,10 @@ func (r *reconciliation) listTurns() []*occupant {
 	borrowers := r.listBorrowersBySlack()
 	for index := range r.occupants {
 		switch o := &r.occupants[index]; {
-		case ledger.IsBorrowing(o.task):
+		case o.isBorrowing:
 			// Each borrower's turn goes to the one with the least slack, so the others are the ones to wait.
 			r.turns, borrowers = append(r.turns, &r.occupants[borrowers[0].index]), borrowers[1:]
-		case o.task.Lease != nil && !HasFirmLease(o.task):
+		case !r.mayChangeFootprints || o.task.Lease != nil && !HasFirmLease(o.task):
 			r.turns = append(r.turns, o)
 		}
 	}
@@ -128,7 +128,16 @@ func (r *reconciliation) listTurns() []*occupant {
 // mayKeepLease reports whether the occupant keeps its record, provided that its profile fits.
 func (r *reconciliation) mayKeepLease(o *occupant) bool {
 	isStable := !r.mayChangeFootprints || o.releaseAt == timeline.Forever && ledger.HasStableLease(o.task)
-	return isStable && !r.isRevisedOverrun(o.task) && !r.isExhaustive
+	// The lease of an overrun in the transaction is only a request.
+	return isStable && (o.isBorrowing || !r.revisedIDs.Contains(o.id)) && !r.isExhaustive
+}
+
+// removeLease takes the lease that the occupant requests out of the budget.
+func (r *reconciliation) removeLease(o *occupant) {
+	if o.task == nil {
+		o.task = r.cell.GetLessee(o.id)
+	}
+	ledger.AddLeasedLoad(&r.budget, o.task, r.cell.Name, -1)
 }
 
 // allotPower sets the profile of a leased occupant: one run from now on, with at most the power of segments.

@@ -56,7 +56,8 @@ type claimant struct {
 
 // occupant is an instance for which ledger.IsRevocable holds, and what the reservations leave for it.
 type occupant struct {
-	task *ledgerpb.Task
+	// Its task is nil until the reconciliation needs the record.
+	rankedTask
 	// releaseAt is when footprintClaim takes its footprint: timeline.Forever for never, and 0 for at once.
 	releaseAt      int64
 	footprintClaim Claim
@@ -252,12 +253,13 @@ func (r *reconciliation) listTasks() {
 func (r *reconciliation) listLessees() {
 	for _, task := range r.transaction.Tasks {
 		if r.isOccupant(task) {
-			r.rankedTasks = append(r.rankedTasks, rankTask(task))
+			r.rankedTasks = append(r.rankedTasks, rankTask(r.now, task))
 		}
 	}
-	for task := range r.cell.Lessees() {
-		if !r.revisedIDs.Contains(task.Id) {
-			r.rankedTasks = append(r.rankedTasks, rankTask(task))
+	lessees := r.cell.SummarizeLessees(r.now)
+	for index := range lessees {
+		if lessee := &lessees[index]; !r.revisedIDs.Contains(lessee.ID) {
+			r.rankedTasks = append(r.rankedTasks, rankSummary(r.now, lessee))
 		}
 	}
 	r.sortOccupants()
@@ -267,20 +269,31 @@ func (r *reconciliation) listLessees() {
 func (r *reconciliation) sortOccupants() {
 	slices.SortFunc(r.rankedTasks, compareRankedTasks)
 	for _, ranked := range r.rankedTasks {
-		r.occupants = append(r.occupants, occupant{task: ranked.task, releaseAt: timeline.Forever})
+		r.occupants = append(r.occupants, occupant{rankedTask: ranked, releaseAt: timeline.Forever})
 	}
 }
 
-// rankedTask is a revocable instance with its sort key.
+// rankedTask is a revocable instance with its sort keys.
 type rankedTask struct {
-	task *ledgerpb.Task
+	task             *ledgerpb.Task
+	id               uint64
+	grantedAt, slack int64
 	// class is lower for a higher rank, and then for an instance that is not yet leaving.
-	class, grantedAt int64
+	class       int32
+	isBorrowing bool
 }
 
-func rankTask(task *ledgerpb.Task) rankedTask {
-	isLeaving := task.Move != nil || ledger.HasScheduledEviction(task)
-	return rankedTask{task, int64(lifecycle.CompareBools(isLeaving, false)) - 2*int64(ledger.GetRank(task)), task.Lease.GetGrantedAt()}
+// rankSummary returns a rankedTask without its record.
+func rankSummary(now int64, summary *ledger.InstanceSummary) rankedTask {
+	class := int32(lifecycle.CompareBools(summary.IsLeaving, false)) - 2*int32(summary.Rank)
+	return rankedTask{id: summary.ID, grantedAt: summary.GrantedAt, slack: summary.ComputeSlack(now), class: class, isBorrowing: summary.IsBorrowing}
+}
+
+func rankTask(now int64, task *ledgerpb.Task) rankedTask {
+	summary := ledger.SummarizeInstance(now, task)
+	ranked := rankSummary(now, &summary)
+	ranked.task = task
+	return ranked
 }
 
 func compareRankedTasks(a, b rankedTask) int {
@@ -290,24 +303,25 @@ func compareRankedTasks(a, b rankedTask) int {
 	case a.grantedAt != b.grantedAt:
 		return cmp.Compare(a.grantedAt, b.grantedAt)
 	}
-	return cmp.Compare(a.task.Id, b.task.Id)
+	return cmp.Compare(a.id, b.id)
 }
 
 // CompareOccupants orders revocable instances by precedence: the higher rank, then one that is not yet leaving, then the earlier lease.
-func CompareOccupants(a, b *ledgerpb.Task) int { return compareRankedTasks(rankTask(a), rankTask(b)) }
+func CompareOccupants(a, b *ledgerpb.Task) int {
+	return compareRankedTasks(rankTask(0, a), rankTask(0, b))
+}
 
 // replaceTask applies the replacement of old, which may be nil, by task to the budget, the leases and the vacancy.
 func (r *reconciliation) replaceTask(old, task *ledgerpb.Task) {
-	var gain timeline.Load
-	if old != nil {
-		gain = r.countTask(old, -1)
+	if ledger.IsFinished(task) {
+		task = nil
 	}
-	if !ledger.IsFinished(task) {
-		gain = gain.Plus(r.countTask(task, 1))
-	}
+	ledger.ReplaceReservations(&r.budget, old, task, r.cell.Name)
+	ledger.ReplaceLeasedLoad(&r.leases, r.selectPresent(old), r.selectPresent(task), r.cell.Name)
+	gain := r.countTask(old, -1).Plus(r.countTask(task, 1))
 	if r.isOccupant(task) {
 		r.mayChangeFootprints = r.mayChangeFootprints || !ledger.HasStableLease(task)
-		r.mayChangePower = r.mayChangePower || r.isRevisedOverrun(task)
+		r.mayChangePower = r.mayChangePower || !ledger.IsBorrowing(task)
 	}
 	if r.isPresent(task) && !r.isPresent(old) {
 		arrival := claimant{task, r.now, ledger.GetOccupation(task, r.cell.Name).Load}
@@ -323,12 +337,7 @@ func (r *reconciliation) replaceTask(old, task *ledgerpb.Task) {
 }
 
 func (r *reconciliation) isOccupant(task *ledgerpb.Task) bool {
-	return ledger.IsRevocable(task) && task.Cell == r.cell.Name
-}
-
-// isRevisedOverrun reports whether task, an occupant, is in the transaction and does not borrow. Its lease is then only a request.
-func (r *reconciliation) isRevisedOverrun(task *ledgerpb.Task) bool {
-	return !ledger.IsBorrowing(task) && r.revisedIDs.Contains(task.Id)
+	return task.GetCell() == r.cell.Name && ledger.IsRevocable(task)
 }
 
 // isPresent reports whether task, which may be nil, has an instance on the cell or moves to it.
@@ -336,19 +345,25 @@ func (r *reconciliation) isPresent(task *ledgerpb.Task) bool {
 	return ledger.IsStarted(task) && (task.Cell == r.cell.Name || task.Move.GetTarget() == r.cell.Name)
 }
 
-// countTask adds the task's reservations to the budget and its lease to the leases, and returns its part of the present footprint, both multiplied by sign.
+// selectPresent returns task if isPresent holds for it, and otherwise nil.
+func (r *reconciliation) selectPresent(task *ledgerpb.Task) *ledgerpb.Task {
+	if !r.isPresent(task) {
+		return nil
+	}
+	return task
+}
+
+// countTask adds the storage that task, which may be nil, reserves to the budget, and returns its part of the present footprint, both multiplied by sign.
 func (r *reconciliation) countTask(task *ledgerpb.Task, sign int64) timeline.Load {
 	name := r.cell.Name
-	ledger.AddReservations(&r.budget, task, name, sign)
 	if r.isPresent(task) {
-		ledger.AddToLeaseLayer(&r.leases, task, name, sign)
 		return ledger.GetPresentFootprint(task, name).Times(sign)
 	}
 	if ledger.HasAdvanceReservation(task) && slices.Contains(task.StorageCells, name) {
 		storage := ledger.GetStorageReservation(task)
 		r.budget.Add(storage.Start, storage.End, storage.Load.Times(sign))
 	}
-	if task.Cell == name {
+	if task.GetCell() == name {
 		return timeline.NewLoad(timeline.Slots, sign)
 	}
 	return timeline.Load{}
@@ -363,7 +378,7 @@ func (r *reconciliation) addTask(task *ledgerpb.Task) {
 	if r.isOccupant(task) {
 		r.budget.RemoveGrant(ledger.GetOccupation(task, name))
 		r.vacancy = r.vacancy.Plus(ledger.GetInstanceFootprint(task.Spec))
-		r.rankedTasks = append(r.rankedTasks, rankTask(task))
+		r.rankedTasks = append(r.rankedTasks, rankTask(r.now, task))
 	} else if task.Cell == name && ledger.IsStarted(task) && lifecycle.ComputeUncoveredWork(task) > 0 {
 		r.indefiniteFootprint = r.indefiniteFootprint.Plus(ledger.GetExclusiveFootprint(ledger.GetOccupation(task, name).Load))
 	}

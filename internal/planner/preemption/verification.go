@@ -27,14 +27,14 @@ func (c *Reconciler) verifyShortcuts(cell *ledger.Cell, transaction *ledgerpb.Tr
 		exhaustive.allotResources()
 	})
 	for index, expected := range exhaustive.occupants {
-		actual := occupant{task: expected.task, releaseAt: timeline.Forever, isUnchanged: true}
+		actual := occupant{rankedTask: expected.rankedTask, releaseAt: timeline.Forever, isUnchanged: true}
 		if index < len(incremental.occupants) {
 			actual = incremental.occupants[index]
 		}
 		if actual.isUnchanged {
-			actual.profile = lifecycle.AppendGrants(nil, actual.task.Lease.GetSegments(), transaction.Time)
+			actual.profile = lifecycle.AppendGrants(nil, expected.task.Lease.GetSegments(), transaction.Time)
 		}
-		if actual.task.Id != expected.task.Id || actual.releaseAt != expected.releaseAt || actual.footprintClaim != expected.footprintClaim ||
+		if actual.id != expected.id || actual.slack != expected.slack || actual.releaseAt != expected.releaseAt || actual.footprintClaim != expected.footprintClaim ||
 			actual.powerClaim != expected.powerClaim || !slices.Equal(actual.profile, expected.profile) ||
 			!incremental.mayChangeFootprints && !ledger.HasStableLease(expected.task) {
 			panic(fmt.Sprintf("reconciliation of cell %q at time=%d allots %+v to task %d, expected %+v", cell.Name, transaction.Time, actual, expected.task.Id, expected))
