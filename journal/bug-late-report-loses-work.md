@@ -35,6 +35,8 @@ Sweeps kept finding about one such seed in 600. Thirty of them had the causes be
 | The wait for an early point had ended when its cell registered with a later one, which was dropped at once. | Gaps 83001866 | A new point restarts the wait, which also lasts as long as that of the fence. | `TestPointIsKeptWhileItsTaskWaitsForLaterWork` |
 | A reset cell claimed a job that its earlier process had released, and that release arrived first. | Gaps 83002452 | No job that awaits its partner is claimed. | `TestRestartedAgentClaimsNoJobThatAwaitsItsPartner` |
 | Both cells of a fence had the result. The second deleted its copy, and the first then lost its own. | Fleet 83002077 | The second becomes `Dispatch.result_holder`, as it does without a fence. | `TestPartnerKeepsItsResultWhileAFencedCellDeliversTheSame` |
+| A stage left a silent platform to keep its deadline, although its finished producer was there. | Ground 83001008 | A stage stays. | `TestStageOnASilentPlatformStaysBehindItsFinishedProducer` |
+| During a restore, every rejection of a started task counted as the repetition of a lost one, and awaited no cell. | Restores 84001819 | Only that of a task of the backup does. | `TestTaskThatIsSubmittedDuringARestoreAwaitsItsSilentCell` |
 
 **Not chosen.** A fence that counts as unanswered until a heartbeat echoes a later time. It delays every recall by up to a second, needs a new field, and keeps no stage. A stop takes one round trip and 100 ms, and needs no new state.
 
@@ -43,3 +45,5 @@ After a death in a planned gap, jobs without a dispatch restart as late as those
 
 **A wrong check.** Gap seed 81000330 reported that a replica's ledger had diverged. That was a deposed leader with one uncommitted transaction, and so with the same sequence as the committed history.
 The comparison now waits until a replica has none.
+
+`checkResult` judged the loss of an ended job in the transaction that registers a new agent. That of a dispatch now comes with the release, where the check applies too.

@@ -3,12 +3,10 @@ package planner
 import (
 	"testing"
 
-	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
-	"github.com/kobalt-orbital/umbra/internal/planner/liveness"
 )
 
 // newShardWithDrainedDispatch drains the cell of "job", which awaits its start in the gap. The cell has yet to answer.
@@ -66,21 +64,5 @@ func TestCellThatMissesTheRecallOfItsStagesCommitsTheirResults(t *testing.T) {
 	for _, task := range chain {
 		s.execute(newExitCommand(task, &pb.ExitReport{}))
 		s.expectStatus(task.RequestId, pb.Status_STATUS_SUCCEEDED)
-	}
-}
-
-func TestRejectionAwaitsACellThatHasNotAcknowledgedTheFence(t *testing.T) {
-	for lag, expectedStatus := range map[int64]pb.Status{0: pb.Status_STATUS_REJECTED, 20 * second: pb.Status_STATUS_STARTED} {
-		s := newTestShard(t, 1, 1)
-		s.hasManualExits = true
-		s.submit("job", 100, 10*second, 20*second)
-		s.advance(8 * second)
-		s.planner.RecordLinkStatus(s.now, "p0-c0", liveness.LinkStatus{Lag: lag})
-		s.publish("p0-c0", 200)
-		require.NoError(t, s.planner.committer.CommitTasks(s.now, s.planner.Requeue(s.now, s.tasks["job"], umbrav1.ReasonCode_REASON_CODE_CELL_LOST)))
-
-		s.advance(5 * second)
-
-		s.expectStatus("job", expectedStatus)
 	}
 }

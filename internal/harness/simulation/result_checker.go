@@ -26,10 +26,11 @@ func (l *ledgerChecker) checkResult(old, task *ledgerpb.Task) {
 	l.cluster.counters["revisions after a job's end"]++
 	reason := task.Decision.Reason
 	isRestart := reason == umbrav1.ReasonCode_REASON_CODE_CELL_LOST || reason == umbrav1.ReasonCode_REASON_CODE_INSTANCE_RESTARTED
-	// The recall of a stage replaces the reason of its agent's restart.
-	isRestart = isRestart || ledger.IsBlocked(old) && old.Cell == l.restartedCell
+	// A dispatch restarts with the answer that follows its agent's restart, and the recall of a stage replaces the reason.
+	hasNewAgent := old.Cell == l.restartedCell || ledger.GetDispatch(old).GetAwaitsPartner()
+	isRestart = isRestart || ledger.IsBlocked(old) && hasNewAgent
 	// A restart explains nothing if the new agent has found the result on its disk.
-	isRestart = isRestart && (old.Cell != l.restartedCell || !l.hasSavedSuccess(old))
+	isRestart = isRestart && (!hasNewAgent || !l.hasSavedSuccess(old))
 	if task.Move != nil || (task.Epoch != old.Epoch || task.Status == ledgerpb.Status_STATUS_REJECTED) && !isRestart {
 		l.cluster.Failf("%v discards a job that had ended", taskSummary{task})
 	}

@@ -43,7 +43,7 @@ func (m *Monitor) CompleteTransaction(transaction *ledgerpb.Transaction) {
 			task.FencedInstance = m.describeFence(now, task)
 		}
 		// A result changes neither the failure of a dependency, an approver's refusal, nor a rejection that a restore repeats.
-		isFinal := task.Decision.Dependency != "" || lifecycle.IsAwaitingApproval(old) || m.state.IsReconciling() && ledger.IsStarted(old) && !isFenced
+		isFinal := task.Decision.Dependency != "" || lifecycle.IsAwaitingApproval(old) || m.state.PredatesRestore(old.Id) && ledger.IsStarted(old) && !isFenced
 		if task.Status == ledgerpb.Status_STATUS_REJECTED && !isFinal {
 			m.awaitResult(now, old, task)
 		}

@@ -99,9 +99,9 @@ func (m *Monitor) recoverDueTasks(now int64, cell *ledger.Cell) {
 }
 
 // recoverTask fences task, which may be nil, if it runs on source, is in its recovery window and
-// fits elsewhere. It returns when to try again, or timeline.Forever.
+// fits elsewhere. A stage stays, since it could start nowhere before its producers. It returns when to try again, or timeline.Forever.
 func (m *Monitor) recoverTask(now int64, task *ledgerpb.Task, source *ledger.Cell) int64 {
-	if !ledger.IsStarted(task) || task.Cell != source.Name || ledger.HasJobExited(task) {
+	if !ledger.IsStarted(task) || task.Cell != source.Name || ledger.HasJobExited(task) || ledger.IsBlocked(task) {
 		return timeline.Forever
 	}
 	switch start, end := m.computeRecoveryWindow(task); {
