@@ -66,7 +66,7 @@ The runs before the change lost 0.8%, so times and goodputs are not comparable. 
 
 A also ended with 3,110 tasks past their deadlines, and its three evacuations saved 23 of 226 jobs: a backplane of 750 kb/s does not carry its results. C's took 11 to 17 s, against 9 to 11 s, and saved every job. One job was paused for 301 s, against 38 s, which was not traced.
 
-**The silent slowdowns are open,** as `saturated-leader-delays-stop`, which `TestStoppedJobIsDecidedAlthoughItsReportWaitsInTheQueue` shows. In the four of A that were traced, a borrower lost its lease, and was rejected 6 to 24 s later. By the source, `RequestStop` leaves the decision until the cell's `StopReport`.
+**The silent slowdowns** have [their own entry](bug-saturated-leader-delays-stop.md). In the four of A that were traced, a borrower lost its lease, and was rejected 6 to 24 s later. By the source, `RequestStop` leaves the decision until the cell's `StopReport`.
 That waits in the queue of a leader whose loop is saturated, over half of it by `reconcileTransaction`: A had up to 98,000 queued reports. The first 20 of C are from 519 to 531 s, and its queue had 11,000 at 551 s.
 Serving a `StopReport` first was rejected without a run, since it would overtake the last checkpoint of its own job. Ordering the reports for each task only, or a cheaper leader, remains to be tried.
 

@@ -6,22 +6,52 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
+	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-func TestStoppedJobIsDecidedAlthoughItsReportWaitsInTheQueue(t *testing.T) {
-	d := newConfirmingDataPlane(t)
-	id := d.submitStoppableProgram(hour, true)
+// stopWithoutAnswer takes all power of a job with the given slack, and lets 5 s pass without its cell's StopReport.
+func stopWithoutAnswer(t *testing.T, slack int64) (d *dataPlane, id uint64, violation error) {
+	d = newConfirmingDataPlane(t)
+	id = d.submitStoppableProgram(slack, true, func(spec *pb.Spec) {
+		spec.Duration, spec.MaxDuration, spec.Deadline = 20*second, 20*second, d.now+20*second+slack
+	})
 	accepted := d.state.Task(id).Decision.Version
 	cutAllPower(d, id)
-	if task := d.state.Task(id); !ledger.IsStopping(task) {
+	d.advance(5 * second)
+	task := d.state.Task(id)
+	if !ledger.IsStopping(task) {
 		t.Fatalf("task = %v, expected it to await its StopReport", task)
 	}
-
-	d.advance(5 * second)
-
-	var violation error
-	if task := d.state.Task(id); task.Decision.Version == accepted {
+	if task.Decision.Version == accepted {
 		violation = fmt.Errorf("decision = %v, expected a new one within 5 s of the loss of power", task.Decision)
 	}
+	return d, id, violation
+}
+
+func TestStoppedJobIsDecidedAlthoughItsReportWaitsInTheQueue(t *testing.T) {
+	d, id, violation := stopWithoutAnswer(t, hour)
+	require.NoError(t, violation)
+
+	d.reportStop(id)
+
+	if task := d.state.Task(id); task.Status != pb.Status_STATUS_PENDING {
+		t.Errorf("task = %v, expected the late report to end its instance", task)
+	}
+}
+
+func TestDeferralOfAStoppedJobKeepsItsLateResult(t *testing.T) {
+	d, id, violation := stopWithoutAnswer(t, hour)
+	require.NoError(t, violation)
+
+	d.report(&pb.Report{Cell: "p0-c0", Kind: &pb.Report_JobEnd{JobEnd: &pb.JobEndReport{Instance: &pb.Instance{TaskId: id, Epoch: 1}}}}, pb.Refusal_REFUSAL_NONE)
+	d.advance(5 * second)
+
+	if task := d.state.Task(id); !ledger.HasJobExited(task) || task.Epoch != 1 {
+		t.Errorf("task = %v, expected it to await the result of epoch 1", task)
+	}
+}
+
+func TestStoppedJobNearItsDeadlineIsDecidedAlthoughItsReportWaits(t *testing.T) {
+	_, _, violation := stopWithoutAnswer(t, 5*second)
 	require.ExpectedFailure(t, "saturated-leader-delays-stop", violation)
 }

@@ -30,10 +30,34 @@ func (p *Planner) completeStop(now int64, cellName string, report *ledgerpb.Stop
 // gapReportDelay is the milliseconds allowed from a planned contact to the reports of its cells.
 const gapReportDelay = 1_000
 
+// A task whose connected cell has not answered a stop within stopAnswerTimeout is deferred meanwhile, since its slowdown needs a decision
+// however long the leader's queue is. A deferral ends in a rejection that awaits no report, so the deadline must be minDeferredStopSlack away. Both are milliseconds.
+const (
+	stopAnswerTimeout    = 2_000
+	minDeferredStopSlack = 30_000
+)
+
+// deferStoppedTask reports whether it has committed or scheduled the deferral of old, which has a pending stop.
+func (p *Planner) deferStoppedTask(now int64, w *waiter, old *ledgerpb.Task) bool {
+	if !ledger.IsAccepting(old.Decision.Outcome) || !lifecycle.IsConnected(p.state, old.Cell) || now+minDeferredStopSlack > old.Spec.Deadline {
+		return false
+	}
+	p.setRetry(w, now+minRetryDelay)
+	if now >= old.WorkTime+stopAnswerTimeout {
+		task := lifecycle.CopyTask(old)
+		lifecycle.DecideTask(now, task, preemption.GetClaim(old).Report)
+		_ = p.committer.CommitTasks(now, task)
+	}
+	return true
+}
+
 // retryStoppedTask fences old, which has a pending stop, if its cell is unreachable and it can restart on another.
 // The delay of the next attempt grows with the age of the stop, and halves toward the latest restart.
 // In a planned gap the job may have saved or finished, so the task first awaits a contact within half of its slack.
 func (p *Planner) retryStoppedTask(now int64, w *waiter, old *ledgerpb.Task) {
+	if p.deferStoppedTask(now, w, old) {
+		return
+	}
 	task := lifecycle.CopyTask(old)
 	lifecycle.EvictFromCell(now, task)
 	p.trimExtension(task)
