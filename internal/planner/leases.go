@@ -47,6 +47,9 @@ func (p *Planner) reconcileTransaction(transaction *ledgerpb.Transaction) {
 	}
 }
 
+// AddCost implements preemption.Planner.
+func (p *Planner) AddCost(cost int64) { p.committer.AddCost(cost) }
+
 // countLease observes that task is added or removed, as sign is 1 or -1.
 func (t *tenant) countLease(task *ledgerpb.Task, sign int64) {
 	if t.quotaHolders == nil || task.Lease == nil && !hasLaterStart(task) {
@@ -223,6 +226,13 @@ func (p *Planner) renewCellLeases(now int64, cell *cellEntry) {
 	p.renewLeases(now, tasks...)
 }
 
+// renewalAttempt has everything on which the result of renewLeases depends.
+type renewalAttempt struct {
+	time     int64
+	sequence uint64
+	tasks    []*ledgerpb.Task
+}
+
 // renewLeases commits a new lease for each of tasks, which are overrunning instances, that gains by it. It reports whether any does.
 func (p *Planner) renewLeases(now int64, tasks ...*ledgerpb.Task) bool {
 	requestLeases := func(tasks []*ledgerpb.Task) *ledgerpb.Transaction {
@@ -238,6 +248,12 @@ func (p *Planner) renewLeases(now int64, tasks ...*ledgerpb.Task) bool {
 	if tasks = slices.DeleteFunc(tasks, func(task *ledgerpb.Task) bool { return !p.mayRenewLease(now, task) }); len(tasks) == 0 {
 		return false
 	}
+	// A visit tries a cell's overruns before and after its fill, which usually starts nothing.
+	last := &p.scratch.lastRenewal
+	if last.time == now && last.sequence == p.state.Sequence() && slices.Equal(last.tasks, tasks) {
+		return false
+	}
+	*last = renewalAttempt{now, p.state.Sequence(), append(last.tasks[:0], tasks...)}
 	trial := requestLeases(tasks)
 	p.reconcileTransaction(trial)
 	var gainers []*ledgerpb.Task

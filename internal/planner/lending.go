@@ -195,7 +195,8 @@ func (p *Planner) promoteBorrowers(now int64, cell *cellEntry) {
 
 // lendSpareLoad gives what is spare on the cell to its slowed borrowers, its suspended jobs, and then to waiters. It returns false if it has stopped at maxChangesPerPass.
 func (p *Planner) lendSpareLoad(now int64, cell *cellEntry) bool {
-	for old := range p.listBorrowers(cell, func(entry borrower) bool { return entry.isSlowed && entry.neededPower <= cell.GetSpareLoad(now).Power }) {
+	sparePower := cell.GetSpareLoad(now).Power
+	for old := range p.listBorrowers(cell, func(entry borrower) bool { return entry.isSlowed && entry.neededPower <= sparePower }) {
 		demand, budget := preemption.NewLeaseDemand(now, old), &p.scratch.budget
 		demand.End = lifecycle.GetReservationEnd(old) - minSpeedup
 		cell.CopySpareBudget(budget, now)
@@ -209,6 +210,7 @@ func (p *Planner) lendSpareLoad(now int64, cell *cellEntry) bool {
 				lifecycle.DecideTask(now, task, lifecycle.FindShortfall(budget, now, old))
 			}
 			_ = p.committer.CommitTasks(now, task)
+			sparePower = cell.GetSpareLoad(now).Power
 		}
 	}
 	for _, entry := range slices.Clone(cell.slowed) {

@@ -90,6 +90,7 @@ type scratch struct {
 	plans         [2]preemption.Plan
 	prefetchKeys  ledger.PrefetchKeys
 	planIndex     int
+	lastRenewal   renewalAttempt
 	cut           PreparedCut
 }
 

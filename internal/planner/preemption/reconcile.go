@@ -73,7 +73,13 @@ type Planner interface {
 	Link
 	// NewHost returns the Host of a plan for cell.
 	NewHost(cell *ledger.Cell) Host
+	// AddCost counts work in the unit of commit.TickCost.
+	AddCost(cost int64)
 }
+
+// stepsPerCost of a cell's timelines cost one unit in a reconciliation. That includes the passes
+// of the ledger and of the planner's indexes that follow it; see journal/incremental-reconciliation.md.
+const stepsPerCost = 2
 
 // Reconciler reconciles the cells of one ledger. It keeps only buffers, and is not safe for concurrent use.
 type Reconciler struct {
@@ -198,6 +204,7 @@ func (c *Reconciler) newReconciliation(cell *ledger.Cell, transaction *ledgerpb.
 	}
 	r := c.acquireBuffers()
 	r.reset(c.state, cell, transaction)
+	c.planner.AddCost(int64(len(r.budget.Steps(r.now))+len(r.leases.Steps(r.now))) / stepsPerCost)
 	return r
 }
 
