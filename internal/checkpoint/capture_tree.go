@@ -131,8 +131,7 @@ func findData(file *os.File, start int64) (int64, error) {
 // describeLatestTree returns the chunk size and the aligned files of the newest version's tree.
 // They are only a hint, so errors are ignored.
 func (o *object) describeLatestTree(kind TreeKind) *fileCache {
-	versions, _ := o.store.listVersions(o.id)
-	for _, version := range slices.Backward(versions) {
+	for _, version := range slices.Backward(o.listKnownVersions()) {
 		if stored, err := o.store.readRecord(o.id, version); err == nil && stored.manifests[kind] != nil {
 			return &fileCache{chunkSize: stored.manifests[kind].chunkSize, alignedFiles: stored.manifests[kind].indexAlignedFiles()}
 		} else if err == nil {

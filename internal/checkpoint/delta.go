@@ -41,8 +41,7 @@ type deltaBases struct {
 
 // findDeltaBases returns the bases for the chunks of offered, or nil. They are only a hint, so errors are ignored.
 func (o *object) findDeltaBases(offered *record) *deltaBases {
-	versions, _ := o.store.listVersions(o.id)
-	versions = slices.DeleteFunc(versions, func(version Version) bool { return version == offered.Version })
+	versions := slices.DeleteFunc(o.listKnownVersions(), func(version Version) bool { return version == offered.Version })
 	if len(versions) == 0 {
 		return nil
 	}

@@ -4,9 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"os"
+	"slices"
+	"strconv"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kobalt-orbital/umbra/internal/base/durable"
 )
 
 const temporarySuffix = ".tmp"
@@ -26,10 +31,15 @@ func (noFaults) DelaySync()        {}
 
 // createTemporaryFile creates a file in directory, and directory if necessary.
 func createTemporaryFile(directory string) (*os.File, error) {
+	path := directory + "/" + strconv.FormatUint(rand.Uint64(), 10) + temporarySuffix
+	file, err := durable.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return file, err
+	}
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
-	return os.CreateTemp(directory, "*"+temporarySuffix)
+	return durable.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
 }
 
 // syncAndEvict makes file durable and drops it from the page cache, so that the
@@ -47,14 +57,18 @@ func evictFromCache(file *os.File) error {
 
 // listDirectory returns the sorted names in path. A missing directory is empty.
 func listDirectory(path string) ([]string, error) {
-	entries, err := os.ReadDir(path)
+	directory, err := durable.OpenFile(path, os.O_RDONLY|unix.O_DIRECTORY, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer directory.Close()
+	names, err := directory.Readdirnames(0)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	names := make([]string, len(entries))
-	for index, entry := range entries {
-		names[index] = entry.Name()
-	}
+	slices.Sort(names)
 	return names, nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -34,6 +35,8 @@ type object struct {
 	index          map[Digest]location // nil until loadIndex succeeds
 	packs          []*pack
 	lastPackNumber uint64
+	// knownVersions has, oldest first, the versions that loadIndex found and the changes since. It may have one that was released meanwhile.
+	knownVersions []Version
 }
 
 // health is what the store remembers about an object after it has been closed.
@@ -120,27 +123,36 @@ func (o *object) close() error {
 // loadIndex reads the index of every pack. If a chunk is in several packs, the
 // newest wins: it is the result of a compaction or of a repair.
 func (o *object) loadIndex() error {
+	return o.loadIndexFrom(func() ([]string, error) { return listDirectory(o.directory) })
+}
+
+// loadIndexFrom is loadIndex with the names that listNames returns, which must have been listed since the object was opened.
+func (o *object) loadIndexFrom(listNames func() ([]string, error)) error {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.index != nil {
 		return nil
 	}
-	names, err := listDirectory(o.directory)
+	names, err := listNames()
 	if err != nil {
 		return err
 	}
+	chunkCount := 0
 	var packs []*pack
 	for _, name := range names {
 		stem, isPack := strings.CutSuffix(name, packSuffix)
-		number, err := strconv.ParseUint(stem, 16, 64)
-		if !isPack || err != nil {
+		if !isPack {
 			continue
 		}
-		p := &pack{store: o.store, number: number, path: filepath.Join(o.directory, name)}
+		number, err := strconv.ParseUint(stem, 16, 64)
+		if err != nil {
+			continue
+		}
+		p := &pack{store: o.store, number: number, path: o.directory + "/" + name}
 		if err := p.loadIndex(); err != nil && !errors.Is(err, ErrCorrupt) {
 			return err
 		}
-		packs = append(packs, p)
+		packs, chunkCount = append(packs, p), chunkCount+len(p.chunks)
 		o.lastPackNumber = max(o.lastPackNumber, number)
 	}
 	var corruptChunks map[chunkPosition]bool
@@ -148,11 +160,27 @@ func (o *object) loadIndex() error {
 	for position := range corruptChunks { // never reuse the number of a pack with a mark
 		o.lastPackNumber = max(o.lastPackNumber, position.packNumber)
 	}
-	o.index, o.packs = map[Digest]location{}, packs
+	o.index, o.packs, o.knownVersions = make(map[Digest]location, chunkCount), packs, parseVersionNames(names)
 	for _, p := range packs {
 		o.indexPackLocked(p, corruptChunks)
 	}
 	return nil
+}
+
+// listKnownVersions returns knownVersions, which saves listing the directory again.
+func (o *object) listKnownVersions() []Version {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return slices.Clone(o.knownVersions)
+}
+
+// updateKnownVersions replaces knownVersions by the result of update.
+func (o *object) updateKnownVersions(update func([]Version) []Version) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.knownVersions = update(o.knownVersions)
+	slices.SortFunc(o.knownVersions, Version.Compare)
+	o.knownVersions = slices.Compact(o.knownVersions)
 }
 
 func (o *object) indexPackLocked(p *pack, corruptChunks map[chunkPosition]bool) {

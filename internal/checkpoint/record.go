@@ -144,8 +144,17 @@ func decodeRecord(encoded []byte, id ObjectID, version Version) (*record, error)
 
 // listChunks returns the distinct chunks of the records, in file order.
 func listChunks(records ...*record) []chunk {
-	var chunks []chunk
-	seen := map[chunk]bool{}
+	maxCount := 0
+	for _, r := range records {
+		count := 0
+		for _, m := range r.manifests {
+			for _, e := range m.getEntries() {
+				count += len(e.extents)
+			}
+		}
+		maxCount = max(maxCount, count)
+	}
+	chunks, seen := make([]chunk, 0, maxCount), make(map[chunk]bool, maxCount)
 	for _, r := range records {
 		for _, m := range r.manifests {
 			for c := range m.iterateChunks() {

@@ -78,6 +78,7 @@ func (o *object) removeVersions(isReleased func(Version) bool) (removedCount int
 			removedCount++
 		}
 	}
+	o.updateKnownVersions(func(known []Version) []Version { return slices.DeleteFunc(known, isReleased) })
 	return removedCount, err
 }
 
@@ -110,15 +111,12 @@ func (o *object) removeStateTrees() (changedCount int, err error) {
 }
 
 // groupLiveChunks returns, for each pack, the chunks that some version reads
-// from it. isComplete is unset if a record or a chunk is damaged or missing.
-func (o *object) groupLiveChunks() (liveChunks map[*pack][]chunk, isComplete bool, err error) {
-	versions, err := o.store.listVersions(o.id)
-	if err != nil {
-		return nil, false, err
-	}
-	records, err := o.store.readRecords(o.id)
+// from it, given the names in the directory. isComplete is unset if a record or a chunk is damaged or missing.
+func (o *object) groupLiveChunks(names []string) (liveChunks map[*pack][]chunk, isComplete bool, err error) {
+	versions := parseVersionNames(names)
+	records, err := readIntactVersions(o.id, versions, o.store.readRecord)
 	if err == nil {
-		err = o.loadIndex()
+		err = o.loadIndexFrom(func() ([]string, error) { return names, nil })
 	}
 	if err != nil {
 		return nil, false, err
@@ -163,7 +161,11 @@ func selectChunksToCopy(liveChunks map[*pack][]chunk) []chunk {
 // compact copies live chunks out of wasteful packs, which leaves those packs to
 // the sweep. A crash at any point leaves at worst two copies of a chunk.
 func (o *object) compact(ctx context.Context) error {
-	liveChunks, isComplete, err := o.groupLiveChunks()
+	names, err := listDirectory(o.directory)
+	if err != nil {
+		return err
+	}
+	liveChunks, isComplete, err := o.groupLiveChunks(names)
 	if err != nil || !isComplete { // The sweep would free nothing.
 		return err
 	}
@@ -190,12 +192,12 @@ func (o *object) compact(ctx context.Context) error {
 // all but the logs if neither is left. The object must have no user. While anything
 // is damaged every pack stays, since a later read may succeed and the copy may be the last.
 func (o *object) sweep() error {
-	versions, err := o.store.listVersions(o.id)
+	names, err := listDirectory(o.directory)
 	if err != nil {
 		return err
 	}
 	livePaths := o.postponePinnedPacks()
-	if len(versions) == 0 && len(livePaths) == 0 {
+	if len(parseVersionNames(names)) == 0 && len(livePaths) == 0 {
 		o.updateHealth(func(h *health) { *h = health{} })
 		// A version that outlived its packs in a power loss would count as a copy.
 		if err := o.store.sync.SyncDirectory(o.directory); err != nil && !errors.Is(err, os.ErrNotExist) {
@@ -203,16 +205,12 @@ func (o *object) sweep() error {
 		}
 		return o.removeAllButLogs()
 	}
-	liveChunks, isComplete, err := o.groupLiveChunks()
+	liveChunks, isComplete, err := o.groupLiveChunks(names)
 	if err != nil {
 		return err
 	}
 	for p := range liveChunks {
 		livePaths[p.path] = true
-	}
-	names, err := listDirectory(o.directory)
-	if err != nil {
-		return err
 	}
 	var deadPaths []string
 	for _, name := range names {

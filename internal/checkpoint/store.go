@@ -48,16 +48,16 @@ type Store struct {
 func NewStore(directory string) *Store {
 	return &Store{
 		Faults: noFaults{}, OnDamage: func(ObjectID) {}, sync: (*os.File).Sync, readAt: (*os.File).ReadAt,
-		directory: directory, objects: map[ObjectID]*object{}, health: map[ObjectID]*health{}, pins: map[ObjectID]*readerPins{},
+		directory: filepath.Clean(directory), objects: map[ObjectID]*object{}, health: map[ObjectID]*health{}, pins: map[ObjectID]*readerPins{},
 	}
 }
 
 func (s *Store) getObjectDirectory(id ObjectID) string {
-	return filepath.Join(s.directory, strconv.FormatUint(uint64(id), 10))
+	return s.directory + "/" + strconv.FormatUint(uint64(id), 10)
 }
 
 func (s *Store) getVersionPath(id ObjectID, version Version) string {
-	return filepath.Join(s.getObjectDirectory(id), version.String()+versionSuffix)
+	return s.getObjectDirectory(id) + "/" + version.String() + versionSuffix
 }
 
 // ListObjects returns the stored objects in ascending order, including those
@@ -77,24 +77,40 @@ func (s *Store) ListObjects() ([]ObjectID, error) {
 // listVersions returns the versions that have a file, oldest first.
 func (s *Store) listVersions(id ObjectID) ([]Version, error) {
 	names, err := listDirectory(s.getObjectDirectory(id))
-	var versions []Version
+	return parseVersionNames(names), err
+}
+
+// parseVersionNames returns the versions among the names in an object's directory, oldest first.
+func parseVersionNames(names []string) (versions []Version) {
 	for _, name := range names {
 		stem, isVersion := strings.CutSuffix(name, versionSuffix)
+		if !isVersion {
+			continue
+		}
 		epochText, sequenceText, _ := strings.Cut(stem, "-")
 		epoch, epochErr := strconv.ParseUint(epochText, 10, 64)
 		sequence, sequenceErr := strconv.ParseUint(sequenceText, 10, 64)
-		if isVersion && epochErr == nil && sequenceErr == nil {
+		if epochErr == nil && sequenceErr == nil {
 			versions = append(versions, Version{epoch, sequence})
 		}
 	}
 	slices.SortFunc(versions, Version.Compare)
-	return versions, err
+	return versions
 }
 
 // ListSnapshots returns the verified versions of an object, oldest first. It
 // omits a version whose header is corrupt, which [Store.Scrub] reports.
 func (s *Store) ListSnapshots(id ObjectID) ([]Snapshot, error) {
-	return readIntactVersions(s, id, s.GetSnapshot)
+	return s.ListSelectedSnapshots(id, func(Version) bool { return true })
+}
+
+// ListSelectedSnapshots is ListSnapshots, and reads only the versions that isSelected accepts.
+func (s *Store) ListSelectedSnapshots(id ObjectID, isSelected func(Version) bool) ([]Snapshot, error) {
+	versions, err := s.listVersions(id)
+	if err != nil {
+		return nil, err
+	}
+	return readIntactVersions(id, slices.DeleteFunc(versions, func(version Version) bool { return !isSelected(version) }), s.GetSnapshot)
 }
 
 // GetSnapshot describes one verified version, or returns [ErrNotFound].
@@ -125,15 +141,15 @@ func (s *Store) readRecord(id ObjectID, version Version) (*record, error) {
 
 // readRecords returns the object's records that are intact, oldest first.
 func (s *Store) readRecords(id ObjectID) ([]*record, error) {
-	return readIntactVersions(s, id, s.readRecord)
-}
-
-// readIntactVersions returns the result of read for each version of an object that is not lost, oldest first.
-func readIntactVersions[Result any](s *Store, id ObjectID, read func(ObjectID, Version) (Result, error)) ([]Result, error) {
 	versions, err := s.listVersions(id)
 	if err != nil {
 		return nil, err
 	}
+	return readIntactVersions(id, versions, s.readRecord)
+}
+
+// readIntactVersions returns the result of read for each of an object's versions that is not lost.
+func readIntactVersions[Result any](id ObjectID, versions []Version, read func(ObjectID, Version) (Result, error)) ([]Result, error) {
 	var results []Result
 	for _, version := range versions {
 		result, err := read(id, version)

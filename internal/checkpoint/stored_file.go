@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kobalt-orbital/umbra/internal/base/cpulimit"
+	"github.com/kobalt-orbital/umbra/internal/base/durable"
 )
 
 // EIO may come from a bad sector, but also from a reset controller or a path that is failing
@@ -38,7 +39,7 @@ type storedFile struct {
 }
 
 func (s *Store) openStoredFile(path string) (storedFile, error) {
-	file, err := os.Open(path)
+	file, err := durable.OpenFile(path, os.O_RDONLY, 0)
 	return storedFile{file, s}, s.recordRead(readRange{path: path}, err)
 }
 

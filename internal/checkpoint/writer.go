@@ -266,12 +266,19 @@ func (w *writer) commit(r *record) error {
 	o := w.object
 	// Concurrent syncs share one commit of the file system's journal.
 	w.takeOpenPacks(w.startSeal)
-	w.seals.Go(o.createDurably)
+	if len(o.listKnownVersions()) == 0 || !o.store.isDirectorySynced.Load() { // A version shows that its directory is durable.
+		w.seals.Go(o.createDurably)
+	}
 	temporaryPath, err := o.writeTemporaryRecord(r)
 	if err != nil {
 		return err
 	}
-	defer os.Remove(temporaryPath)
+	isRenamed := false
+	defer func() {
+		if !isRenamed {
+			os.Remove(temporaryPath)
+		}
+	}()
 	if err := w.flush(); err != nil {
 		return err
 	}
@@ -281,7 +288,7 @@ func (w *writer) commit(r *record) error {
 			return err
 		}
 	}
-	if err := o.publishRecord(r, temporaryPath); err != nil {
+	if isRenamed, err = o.publishRecord(r, temporaryPath); err != nil {
 		return err
 	}
 	if !r.isPrecopy() {
@@ -329,30 +336,28 @@ func (o *object) writeTemporaryRecord(r *record) (path string, err error) {
 
 // publishRecord durably renames a temporary record. It never replaces a version
 // by other content, or by a copy without its state tree.
-func (o *object) publishRecord(r *record, temporaryPath string) error {
+func (o *object) publishRecord(r *record, temporaryPath string) (isRenamed bool, err error) {
 	o.versionMutex.Lock()
 	defer o.versionMutex.Unlock()
 	s := o.store
 	existing, err := s.readRecord(o.id, r.Version)
 	switch {
 	case err != nil && !isLost(err):
-		return err
+		return false, err
 	case err == nil && !isSameVersion(existing.Snapshot, r.Snapshot):
-		return wrapVersionError(o.id, r.Version, ErrConflict)
+		return false, wrapVersionError(o.id, r.Version, ErrConflict)
 	case err != nil || r.State.Exists():
 		if err := os.Rename(temporaryPath, s.getVersionPath(o.id, r.Version)); err != nil {
-			return err
+			return false, err
 		}
+		isRenamed = true
+		o.updateKnownVersions(func(versions []Version) []Version { return append(versions, r.Version) })
 	}
-	return s.sync.SyncDirectory(o.directory)
+	return isRenamed, s.sync.SyncDirectory(o.directory)
 }
 
-// createDurably creates the object's directory, unless a version shows that it is durable.
+// createDurably creates the object's directory.
 func (o *object) createDurably() error {
-	versions, err := o.store.listVersions(o.id)
-	if err != nil || len(versions) > 0 && o.store.isDirectorySynced.Load() {
-		return err
-	}
 	if err := os.MkdirAll(o.directory, 0o700); err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/google/renameio/v2"
 )
@@ -47,9 +48,21 @@ func CreateDirectory(path string) error {
 	return CreateDirectoryIn(hostFileSystem{}, filepath.Clean(path))
 }
 
+// OpenFile is [os.OpenFile] for a regular file or a directory. It omits the five system calls with which that tries to poll the file.
+func OpenFile(path string, flags int, mode fs.FileMode) (*os.File, error) {
+	for {
+		descriptor, err := syscall.Open(path, flags|syscall.O_CLOEXEC, uint32(mode.Perm()))
+		if err == nil {
+			return os.NewFile(uintptr(descriptor), path), nil
+		} else if !errors.Is(err, syscall.EINTR) {
+			return nil, &fs.PathError{Op: "open", Path: path, Err: err}
+		}
+	}
+}
+
 // SyncDirectory makes the entries of the directory at path durable.
 func (sync Syncer) SyncDirectory(path string) error {
-	directory, err := os.Open(path)
+	directory, err := OpenFile(path, os.O_RDONLY, 0)
 	if err != nil {
 		return err
 	}
