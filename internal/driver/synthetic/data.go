@@ -42,7 +42,7 @@ func (i *instance) writeData(ctx context.Context) ([]*umbrav1.Output, error) {
 	}
 	defer file.Close()
 	hasher := blake3.New(32, nil)
-	if _, err := io.Copy(hasher, file); err != nil {
+	if _, err := io.CopyN(hasher, file, data.size); err != nil {
 		return nil, err
 	}
 	return []*umbrav1.Output{{Name: dataName, SizeBytes: data.size, Digest: hex.EncodeToString(hasher.Sum(nil))}}, nil

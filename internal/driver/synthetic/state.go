@@ -10,6 +10,7 @@ import (
 	"hash/crc32"
 	"os"
 	"runtime"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,6 +24,8 @@ const (
 	bytesPerWorker = 64 << 20
 )
 
+var buffers = sync.Pool{New: func() any { return new([bufferBytes]byte) }}
+
 // stateFile is a job's state, with a checksum of each extent.
 type stateFile struct {
 	path          string
@@ -32,7 +35,7 @@ type stateFile struct {
 }
 
 // writeExtents performs the writes numbered [first, end). Write n fills extent
-// n modulo extentCount with an AES-CTR key stream that is unique to it.
+// n modulo extentCount with a part of an AES-CTR key stream that no other write has.
 func (s *stateFile) writeExtents(ctx context.Context, first, end int64) error {
 	if first >= end {
 		return nil
@@ -75,32 +78,43 @@ func (s *stateFile) readChecksums(ctx context.Context) error {
 	})
 }
 
-// visitExtents has fill produce the content of the extents [first, end), modulo
-// extentCount, piece by piece, and records their checksums.
+// visitExtents has fill produce the content of the extents [first, end), modulo extentCount, piece by piece, and
+// records their checksums. A piece may span the adjacent extents from number, so that a small state takes one call.
 func (s *stateFile) visitExtents(ctx context.Context, first, end int64, fill func(number, offset int64, buffer []byte) error) error {
-	table := crc32.MakeTable(crc32.Castagnoli)
-	workerCount := min(int64(runtime.GOMAXPROCS(0)), 1+s.size/bytesPerWorker)
 	group, ctx := errgroup.WithContext(ctx)
-	for workerIndex := range workerCount {
+	group.SetLimit(int(min(int64(runtime.GOMAXPROCS(0)), 1+s.size/bytesPerWorker)))
+	for first < end {
+		number, count := first, min(end-first, extentCount-first%extentCount, max(1, bufferBytes/(s.size/extentCount+1)))
+		first += count
 		group.Go(func() error {
-			buffer := make([]byte, min(bufferBytes, s.size/extentCount+1))
-			for number := first + workerIndex; number < end; number += workerCount {
-				index, checksum := number%extentCount, uint32(0)
-				extentEnd := s.size * (index + 1) / extentCount
-				for offset := s.size * index / extentCount; offset < extentEnd; offset += int64(len(buffer)) {
-					piece := buffer[:min(int64(len(buffer)), extentEnd-offset)]
-					if err := errors.Join(ctx.Err(), fill(number, offset, piece)); err != nil {
-						return err
-					}
-					checksum = crc32.Update(checksum, table, piece)
-				}
-				s.checksums[index] = checksum
-			}
-			return nil
+			return s.visitRange(number%extentCount, count, func(offset int64, buffer []byte) error {
+				return errors.Join(ctx.Err(), fill(number, offset, buffer))
+			})
 		})
 	}
 	return group.Wait()
 }
+
+// visitRange is visitExtents for count adjacent extents from firstIndex.
+func (s *stateFile) visitRange(firstIndex, count int64, fill func(offset int64, buffer []byte) error) error {
+	buffer := buffers.Get().(*[bufferBytes]byte)
+	defer buffers.Put(buffer)
+	table := crc32.MakeTable(crc32.Castagnoli)
+	clear(s.checksums[firstIndex:][:count])
+	for offset, end := s.getExtentStart(firstIndex), s.getExtentStart(firstIndex+count); offset < end; offset += bufferBytes {
+		piece := buffer[:min(bufferBytes, end-offset)]
+		if err := fill(offset, piece); err != nil {
+			return err
+		}
+		for index := firstIndex; index < firstIndex+count; index++ {
+			part := piece[max(0, s.getExtentStart(index)-offset):min(int64(len(piece)), s.getExtentStart(index+1)-offset)]
+			s.checksums[index] = crc32.Update(s.checksums[index], table, part)
+		}
+	}
+	return nil
+}
+
+func (s *stateFile) getExtentStart(index int64) int64 { return s.size * index / extentCount }
 
 func (s *stateFile) computeDigest() string {
 	var encoded []byte
