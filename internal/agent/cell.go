@@ -20,6 +20,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
 	"github.com/kobalt-orbital/umbra/internal/agent/inputs"
 	"github.com/kobalt-orbital/umbra/internal/agent/peer"
+	"github.com/kobalt-orbital/umbra/internal/base/workers"
 	"github.com/kobalt-orbital/umbra/internal/checkpoint"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -228,6 +229,7 @@ func (c *cell) StartOperation(operation *core.Operation) {
 	c.cancels[operation] = cancel
 	c.agent.goroutines.Go(func() {
 		defer cancel()
+		workers.GrowStack()
 		defer c.agent.BeginWork(operation.DataBytes)()
 		startedAt := time.Now()
 		releasePower := c.acquirePower(ctx, operation)

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/kobalt-orbital/umbra/internal/base/workers"
 )
 
 // Workers also wait for the disk, so there are several even on one core.
@@ -26,7 +28,12 @@ var bufferPool = sync.Pool{New: func() any { return &buffer{} }}
 
 func acquireBuffer() *buffer { return bufferPool.Get().(*buffer) }
 
-func (b *buffer) release() { bufferPool.Put(b) }
+// release returns b, which may be nil, to the pool.
+func (b *buffer) release() {
+	if b != nil {
+		bufferPool.Put(b)
+	}
+}
 
 // resize returns size bytes of unspecified content.
 func (b *buffer) resize(size int) []byte {
@@ -59,7 +66,10 @@ func forEachParallel(ctx context.Context, count int, process func(index int, scr
 		return cmp.Or(runWorker(), group.Wait())
 	}
 	for range min(count, countWorkers()) {
-		group.Go(runWorker)
+		group.Go(func() error {
+			workers.GrowStack()
+			return runWorker()
+		})
 	}
 	return group.Wait()
 }

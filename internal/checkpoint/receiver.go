@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kobalt-orbital/umbra/internal/base/workers"
 	pb "github.com/kobalt-orbital/umbra/internal/checkpoint/checkpointpb"
 )
 
@@ -75,7 +76,10 @@ func (r *receiver) receiveVersion(main *stream, chain []Peer) (Snapshot, []Recei
 		for _, c := range missing {
 			forwarder.awaitedChunks[c.digest] = true
 		}
-		forwarding.Go(func() { receipts, _ = forwarder.pushChain(forwardCtx, chain) }) // receipts hold the error
+		forwarding.Go(func() {
+			workers.GrowStack()
+			receipts, _ = forwarder.pushChain(forwardCtx, chain) // receipts hold the error
+		})
 	}
 	missing, err = r.storeInlineChunks(missing, w.addChunks)
 	if err == nil && len(missing) > 0 {
@@ -217,9 +221,11 @@ func (r *receiver) pullChunks(ctx context.Context, s *stream, queue *chunkQueue,
 	defer func() { r.abandonBytes(awaitedBytes.Load()) }()
 	group.Go(func() error {
 		defer close(requested)
+		workers.GrowStack()
 		return r.requestBatches(ctx, s, queue, requested, &awaitedBytes)
 	})
 	group.Go(func() error {
+		workers.GrowStack()
 		for batch := range requested {
 			if err := r.readBatch(ctx, s, batch, store); err != nil {
 				return err
@@ -263,15 +269,22 @@ func (r *receiver) requestBatches(ctx context.Context, s *stream, queue *chunkQu
 }
 
 func (r *receiver) readBatch(ctx context.Context, s *stream, batch []chunk, store storeFunc) error {
-	received, scratch := acquireBuffer(), acquireBuffer()
-	defer received.release()
-	defer scratch.release()
-	kind, payload, err := s.readFrameInto(ctx, received)
+	// A stream that waits holds no buffer, since a cell has dozens of them.
+	var received *buffer
+	defer func() { received.release() }()
+	kind, payload, err := s.readFrameInto(ctx, func(size int) []byte {
+		if received == nil {
+			received = acquireBuffer()
+		}
+		return received.resize(size)
+	})
 	if err != nil {
 		return err
 	} else if kind != frameData && kind != frameS2Data && kind != frameZstdData && kind != frameFilteredData {
 		return s.explainUnexpectedFrame(kind, payload)
 	}
+	scratch := acquireBuffer()
+	defer scratch.release()
 	data, err := decodeChunks(kind, payload, batch, r.bases, scratch)
 	if err != nil {
 		return s.newProtocolError("invalid chunks (%v)", err)

@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kobalt-orbital/umbra/internal/base/workers"
 	pb "github.com/kobalt-orbital/umbra/internal/checkpoint/checkpointpb"
 )
 
@@ -197,6 +198,7 @@ func (s *sender) serveRequests(c *stream, addStream func(token string)) ([]*pb.R
 	ctx, stopAnswering := context.WithCancel(c.ctx)
 	var answering sync.WaitGroup
 	answering.Go(func() {
+		workers.GrowStack()
 		if err := s.answerRequests(ctx, c, requests); err != nil && ctx.Err() == nil {
 			if !errors.Is(err, errUnknownChunk) {
 				s.readErr.Store(&err)
@@ -239,9 +241,6 @@ func readRequests(c *stream, requests chan<- *pb.ChunkRequest, addStream func(to
 // answerRequests returns an error only if it cannot assemble an answer. The
 // stream's reader reports the failures of the connection.
 func (s *sender) answerRequests(ctx context.Context, c *stream, requests <-chan *pb.ChunkRequest) error {
-	scratch, compressed := acquireBuffer(), acquireBuffer()
-	defer scratch.release()
-	defer compressed.release()
 	compression := newCompressor(time.Now(), s.config.SendLimiter.getRate(), s.options.MinimizesBytes)
 	var delta deltaBatch
 	for {
@@ -251,27 +250,43 @@ func (s *sender) answerRequests(ctx context.Context, c *stream, requests <-chan 
 		case <-ctx.Done():
 			return nil
 		}
-		compression.recordRequest(time.Now())
-		frame := scratch.resize(frameHeaderSize)
-		var chunks []chunk
-		for digest := range slices.Chunk(request.Digests, digestSize) {
-			var err error
-			start := len(frame)
-			if frame, err = s.appendChunk(ctx, frame, Digest(digest)); err != nil {
-				return err
-			}
-			if len(frame) > frameHeaderSize+maxFrameBytes {
-				return c.newProtocolError("a request for more than %d bytes", maxFrameBytes)
-			}
-			chunks = append(chunks, chunk{Digest(digest), len(frame) - start})
+		kind, frame, err := s.assembleAnswer(ctx, c, request, compression, &delta)
+		if err != nil {
+			return err
 		}
-		delta.computeDeltas(s.object, request, chunks, frame[frameHeaderSize:])
-		scratch.data = frame
-		kind, frame := compression.encodeFrame(frame, &delta, compressed)
-		if s.waitToSend(ctx, c, len(frame)) != nil || c.writePreparedFrame(kind, frame) != nil {
+		isSent := s.waitToSend(ctx, c, len(frame.data)) == nil && c.writePreparedFrame(kind, frame.data) == nil
+		if frame.release(); !isSent {
 			return nil
 		}
 	}
+}
+
+// assembleAnswer returns the prepared frame that answers request, which the caller must release.
+func (s *sender) assembleAnswer(ctx context.Context, c *stream, request *pb.ChunkRequest, compression *compressor, delta *deltaBatch) (_ frameType, _ *buffer, err error) {
+	compression.recordRequest(time.Now())
+	plain := acquireBuffer()
+	plain.resize(frameHeaderSize)
+	var chunks []chunk
+	for digest := range slices.Chunk(request.Digests, digestSize) {
+		start := len(plain.data)
+		if plain.data, err = s.appendChunk(ctx, plain.data, Digest(digest)); err != nil {
+			return 0, nil, err
+		}
+		if len(plain.data) > frameHeaderSize+maxFrameBytes {
+			return 0, nil, c.newProtocolError("a request for more than %d bytes", maxFrameBytes)
+		}
+		chunks = append(chunks, chunk{Digest(digest), len(plain.data) - start})
+	}
+	delta.computeDeltas(s.object, request, chunks, plain.data[frameHeaderSize:])
+	compressed := acquireBuffer()
+	kind, frame := compression.encodeFrame(plain.data, delta, compressed)
+	if kind == frameData {
+		compressed.release()
+		return kind, plain, nil
+	}
+	plain.release()
+	compressed.data = frame
+	return kind, compressed, nil
 }
 
 func (s *sender) appendChunk(ctx context.Context, destination []byte, digest Digest) ([]byte, error) {

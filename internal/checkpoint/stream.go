@@ -166,11 +166,11 @@ func (s *stream) Read(data []byte) (int, error) {
 // readFrame returns the next frame that is not a heartbeat. The payload is valid
 // until the next read. It notices the end of ctx at the next heartbeat.
 func (s *stream) readFrame(ctx context.Context) (frameType, []byte, error) {
-	return s.readFrameInto(ctx, &s.payload)
+	return s.readFrameInto(ctx, s.payload.resize)
 }
 
-// readFrameInto is readFrame with a payload that aliases destination.
-func (s *stream) readFrameInto(ctx context.Context, destination *buffer) (frameType, []byte, error) {
+// readFrameInto is readFrame with a payload that allocate provides, once a frame that has one has begun.
+func (s *stream) readFrameInto(ctx context.Context, allocate func(size int) []byte) (frameType, []byte, error) {
 	for ctx.Err() == nil {
 		var header [frameHeaderSize]byte
 		if _, err := io.ReadFull(s, header[:]); err != nil {
@@ -180,7 +180,10 @@ func (s *stream) readFrameInto(ctx context.Context, destination *buffer) (frameT
 		if size > maxFrameBytes {
 			return 0, nil, s.newProtocolError("a frame of %d bytes, limit %d", size, maxFrameBytes)
 		}
-		payload := destination.resize(int(size))
+		var payload []byte
+		if size > 0 {
+			payload = allocate(int(size))
+		}
 		if _, err := io.ReadFull(s, payload); err != nil {
 			return 0, nil, s.wrapNetworkError(err)
 		}

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kobalt-orbital/umbra/internal/base/cpulimit"
+	"github.com/kobalt-orbital/umbra/internal/base/workers"
 )
 
 const (
@@ -239,6 +240,7 @@ func (w *writer) takeOpenPacks(consume func(*pack)) {
 // startSeal seals a pack in the background.
 func (w *writer) startSeal(p *pack) {
 	w.seals.Go(func() error {
+		workers.GrowStack()
 		w.object.store.Faults.DelaySync()
 		err := p.seal()
 		if err == nil {

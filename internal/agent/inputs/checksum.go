@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -63,9 +64,15 @@ func hashInode(hasher *xxh3.Hasher, file *filetree.Entry) {
 	fmt.Fprintln(hasher, file.Status.Ino, file.Status.Size, file.Status.Ctim.Nano())
 }
 
+const readBufferBytes = 128 << 10
+
+var readBuffers = sync.Pool{New: func() any { return new([readBufferBytes]byte) }}
+
 // computeTreeChecksum hashes the names, modes, symlink targets and contents below directory. It adds each inode to inodeHasher before it reads the content.
 func computeTreeChecksum(ctx context.Context, directory string, inodeHasher *xxh3.Hasher) (xxh3.Uint128, error) {
-	hasher, buffer := xxh3.New(), make([]byte, 128<<10)
+	hasher, pooled := xxh3.New(), readBuffers.Get().(*[readBufferBytes]byte)
+	defer readBuffers.Put(pooled)
+	buffer := pooled[:]
 	err := filetree.Walk(directory, func(file *filetree.Entry, err error) error {
 		if err != nil || ctx.Err() != nil {
 			return errors.Join(err, context.Cause(ctx))

@@ -27,3 +27,14 @@ func runWorker(function func()) {
 		idleCount.Add(-1)
 	}
 }
+
+// GrowStack gives a new goroutine that [Go] cannot start a stack of 16 KiB, in one copy of its few frames.
+//
+//go:noinline
+func GrowStack() {
+	var frame [10 << 10]byte
+	keepFrame(frame[:])
+}
+
+//go:noinline
+func keepFrame([]byte) {}

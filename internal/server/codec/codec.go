@@ -43,10 +43,11 @@ func (c codec) Marshal(value any) (mem.BufferSlice, error) {
 	return mem.BufferSlice{buffer}, nil
 }
 
+// The schemas take 2 MB, and only a server needs them.
 var (
-	submitTaskSchema  = newSchema((*umbrav1.SubmitTaskRequest)(nil).ProtoReflect().Descriptor())
-	submitTasksSchema = newSchema((*umbrav1.SubmitTasksRequest)(nil).ProtoReflect().Descriptor())
-	sessionSchema     = newSchema((*agentpb.SessionRequest)(nil).ProtoReflect().Descriptor())
+	getSubmitTaskSchema  = newLazySchema((*umbrav1.SubmitTaskRequest)(nil))
+	getSubmitTasksSchema = newLazySchema((*umbrav1.SubmitTasksRequest)(nil))
+	getSessionSchema     = newLazySchema((*agentpb.SessionRequest)(nil))
 )
 
 // Unmarshal trusts generated code with the messages that a server wrote. That code
@@ -57,11 +58,11 @@ func (c codec) Unmarshal(data mem.BufferSlice, value any) error {
 	case *umbrav1.SubmitTaskResponse, *umbrav1.SubmitTasksResponse, *umbrav1.WatchTasksResponse,
 		*agentpb.SessionResponse, *shardpb.ForwardRequest, *shardpb.ForwardResponse:
 	case *umbrav1.SubmitTaskRequest:
-		requestSchema = submitTaskSchema
+		requestSchema = getSubmitTaskSchema()
 	case *umbrav1.SubmitTasksRequest:
-		requestSchema = submitTasksSchema
+		requestSchema = getSubmitTasksSchema()
 	case *agentpb.SessionRequest:
-		requestSchema = sessionSchema
+		requestSchema = getSessionSchema()
 	default:
 		return c.CodecV2.Unmarshal(data, value)
 	}

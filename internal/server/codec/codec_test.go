@@ -123,7 +123,7 @@ func TestDamagedRequestsDecodeAsWithReflection(t *testing.T) {
 		if (err == nil) != (expectedErr == nil) || err == nil && !proto.Equal(actual, expected) {
 			t.Fatalf("%x decodes as %v with error %v, expected %v with error %v", data, actual, err, expected, expectedErr)
 		}
-		if submitTasksSchema.isRegular(data) {
+		if getSubmitTasksSchema().isRegular(data) {
 			regularCount++
 		}
 	}

@@ -1,6 +1,7 @@
 package codec
 
 import (
+	"sync"
 	"unicode/utf8"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -19,6 +20,10 @@ type fieldSchema struct {
 	message     schema
 	// hasPackedVarints holds for a list of integers, whose wireType is then protowire.BytesType.
 	hasPackedVarints bool
+}
+
+func newLazySchema(message protoreflect.ProtoMessage) func() schema {
+	return sync.OnceValue(func() schema { return newSchema(message.ProtoReflect().Descriptor()) })
 }
 
 // newSchema requires a type that does not contain itself.
