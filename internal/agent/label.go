@@ -36,14 +36,24 @@ func readLabel(snapshot checkpoint.Snapshot) (label snapshotLabel, exists bool) 
 	return label, exists
 }
 
-// recordCopyEvent reports an event for a version that has a label.
-func (c *cell) recordCopyEvent(kind umbrav1.JobEventKind, snapshot checkpoint.Snapshot) {
-	if label, exists := readLabel(snapshot); exists {
+// getTreeDigest returns the digest of tree as the ledger has it, which is nil for an absent tree.
+func getTreeDigest(tree checkpoint.Tree) []byte {
+	if !tree.Exists() {
+		return nil
+	}
+	return tree.Digest[:]
+}
+
+// recordCopyEvent reports an event for a version that has a label, and returns whether it has.
+func (c *cell) recordCopyEvent(kind umbrav1.JobEventKind, snapshot checkpoint.Snapshot) (hasLabel bool) {
+	label, hasLabel := readLabel(snapshot)
+	if hasLabel {
 		c.RecordEvent(&umbrav1.JobEvent{
 			Kind: kind, Cell: c.name, Tenant: label.Tenant, RequestId: label.RequestID,
-			Epoch: snapshot.Version.Epoch, CheckpointVersion: snapshot.Version.Sequence, StateDigest: describeSnapshot(snapshot).StateTree,
+			Epoch: snapshot.Version.Epoch, CheckpointVersion: snapshot.Version.Sequence, StateDigest: getTreeDigest(snapshot.State),
 		})
 	}
+	return hasLabel
 }
 
 // listVersions returns the stored versions, except pre-copies.

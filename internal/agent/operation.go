@@ -93,23 +93,21 @@ func describeSnapshot(snapshot checkpoint.Snapshot) *ledgerpb.Content {
 	content := &ledgerpb.Content{
 		Epoch: snapshot.Version.Epoch, Sequence: snapshot.Version.Sequence,
 		StateBytes: snapshot.State.Bytes, ResultBytes: snapshot.Result.Bytes,
+		StateTree: getTreeDigest(snapshot.State), ResultTree: getTreeDigest(snapshot.Result),
 	}
 	if snapshot.State.Exists() {
 		label, _ := readLabel(snapshot)
-		content.StateTree, content.Image = snapshot.State.Digest[:], label.Image
-	}
-	if snapshot.Result.Exists() {
-		content.ResultTree = snapshot.Result.Digest[:]
+		content.Image = label.Image
 	}
 	return content
 }
 
 // matchSnapshot returns an error unless snapshot has the trees that the ledger names in expected.
 func matchSnapshot(snapshot checkpoint.Snapshot, expected *ledgerpb.Content) error {
-	actual := describeSnapshot(snapshot)
-	if len(expected.StateTree) > 0 && !bytes.Equal(actual.StateTree, expected.StateTree) || !bytes.Equal(actual.ResultTree, expected.ResultTree) {
+	stateTree, resultTree := getTreeDigest(snapshot.State), getTreeDigest(snapshot.Result)
+	if len(expected.StateTree) > 0 && !bytes.Equal(stateTree, expected.StateTree) || !bytes.Equal(resultTree, expected.ResultTree) {
 		return fmt.Errorf("object %d version %s has trees %x and %x, expected %x and %x: %w", snapshot.Object, snapshot.Version,
-			actual.StateTree, actual.ResultTree, expected.StateTree, expected.ResultTree, checkpoint.ErrCorrupt)
+			stateTree, resultTree, expected.StateTree, expected.ResultTree, checkpoint.ErrCorrupt)
 	}
 	return nil
 }
@@ -265,11 +263,9 @@ func (c *cell) releaseObsoletePoint(ctx context.Context, operation *core.Operati
 
 // releaseVersions announces that release deletes the versions that isReleased selects, and calls it.
 func (c *cell) releaseVersions(id checkpoint.ObjectID, isReleased func(checkpoint.Version) bool, release func() error) error {
-	snapshots, err := c.store.ListSnapshots(id)
+	snapshots, err := c.store.ListSelectedSnapshots(id, isReleased)
 	for _, snapshot := range snapshots {
-		if isReleased(snapshot.Version) {
-			c.recordCopyEvent(umbrav1.JobEventKind_JOB_EVENT_KIND_COPY_RELEASED, snapshot)
-		}
+		c.recordCopyEvent(umbrav1.JobEventKind_JOB_EVENT_KIND_COPY_RELEASED, snapshot)
 	}
 	return errors.Join(err, release())
 }

@@ -117,9 +117,9 @@ func (c *cell) authorizeTransfer(ctx context.Context, access checkpoint.Access) 
 // recordReceived runs before the receipt is sent. A move's target holds back that
 // of a pre-copy until it has restored it, or the restore would fall in the pause.
 func (c *cell) recordReceived(snapshot checkpoint.Snapshot) {
-	c.recordCopyEvent(umbrav1.JobEventKind_JOB_EVENT_KIND_COPY_VERIFIED, snapshot)
-	c.applyInput(func(int64) { c.core.RecordReceived(uint64(snapshot.Object), describeSnapshot(snapshot)) })
-	if _, hasLabel := readLabel(snapshot); !hasLabel && !snapshot.IsPart() {
+	hasLabel, content := c.recordCopyEvent(umbrav1.JobEventKind_JOB_EVENT_KIND_COPY_VERIFIED, snapshot), describeSnapshot(snapshot)
+	c.applyInput(func(int64) { c.core.RecordReceived(uint64(snapshot.Object), content) })
+	if !hasLabel && !snapshot.IsPart() {
 		_ = c.waitUntil(c.agent.ctx, func() bool { return !c.shouldDelayReceipt(uint64(snapshot.Object)) }) // It fails only at shutdown.
 	}
 }

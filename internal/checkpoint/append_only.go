@@ -7,12 +7,15 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"lukechampine.com/blake3"
 )
 
 // ErrSourceDamaged means that a file of an [AppendOnlyDirectory] is missing, or differs from what an earlier version holds or its digest says.
 var ErrSourceDamaged = errors.New("the working copy is damaged")
+
+var fileHashers = sync.Pool{New: func() any { return blake3.New(digestSize, nil) }}
 
 // AppendOnlyDirectory is a directory at the top of a result tree. Each version holds exactly the
 // files of its predecessor, with the same content, and those that its CaptureRequest adds.
@@ -98,11 +101,13 @@ func (d *AppendOnlyDirectory) verifyFiles(ctx context.Context, w *writer, captur
 			return nil, fmt.Errorf("%s/%s has changed: %w", d.name, path, ErrSourceDamaged)
 		}
 	}
+	hasher := fileHashers.Get().(*blake3.Hasher)
+	defer fileHashers.Put(hasher)
 	for path, expected := range addedDigests {
 		if err := w.flush(); err != nil {
 			return nil, err
 		}
-		hasher := blake3.New(len(Digest{}), nil)
+		hasher.Reset()
 		if err := tree.copyFile(ctx, &entry{fileContent: files[path]}, 0, hasher); err != nil {
 			return nil, err
 		}
