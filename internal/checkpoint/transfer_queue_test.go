@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"slices"
 	"sync"
@@ -55,9 +56,24 @@ func (n *pipeNetwork) dial(ctx context.Context, peer Peer) (net.Conn, error) {
 		}
 		progress.GetObserver(ctx)()
 	}
-	dialed, accepted := net.Pipe()
+	dialed, accepted := newBufferedPipe(n.t.Context())
 	go func() { _ = n.cells[peer.Name].Accept(n.t.Context(), "dialer", accepted) }() // The dialer sees any error.
 	return dialed, nil
+}
+
+// newBufferedPipe is net.Pipe with room for one write each way. As on a socket, a heartbeat
+// then does not block while neither side reads, which is so when both detach their streams.
+func newBufferedPipe(ctx context.Context) (first, second net.Conn) {
+	first, firstRelay := net.Pipe()
+	second, secondRelay := net.Pipe()
+	relay := func(destination, source net.Conn) {
+		defer context.AfterFunc(ctx, func() { destination.Close() })()
+		_, _ = io.Copy(destination, source) // It fails only once a pipe is closed.
+		destination.Close()
+	}
+	go relay(firstRelay, secondRelay)
+	go relay(secondRelay, firstRelay)
+	return first, second
 }
 
 // push returns the error of the last receipt.
