@@ -83,3 +83,20 @@ func TestRestoreKeepsTheSuccessOfARolledBackCellOverAnUnacknowledgedFailure(t *t
 	}
 	require.ExpectedFailure(t, "restore-discards-unreplicated-work", violation)
 }
+
+func TestRestoreInfersNoSuccessOfADependencyThatMayHaveFailed(t *testing.T) {
+	s := newTestShard(t, len(restoredCells), 1)
+	s.submit("optional", 100, minute, 10*hour, dependingOn())
+	producer := s.submit("producer", 100, minute, 10*hour, dependingOn("optional"), func(spec *pb.Spec) {
+		spec.Pipeline.Tolerance = &pb.FailureTolerance{MaxFailedCount: 1}
+	})
+	stage := s.submit("stage", 100, minute, 10*hour, asProgram, dependingOn("producer"))
+	s.restore(minute)
+	result := withAncestry(newStoredResult(stage, 1, 1, 1, &pb.StoredExit{}), 1, nil)
+	result.Checkpoint.Ancestry.ProducerResults = []*pb.ProducerResult{{TaskId: producer.Id}}
+
+	s.sendInventories(nil, result)
+
+	s.expectStatus("stage", pb.Status_STATUS_SUCCEEDED)
+	expectEqual(t, "whether the optional dependency has ended", ledger.IsFinished(s.tasks["optional"]), false)
+}

@@ -39,6 +39,9 @@ func RecoverShardWithArchive(ctx context.Context, config Config, shardID uint32,
 			return false, fmt.Errorf("%s: %w", path, err)
 		}
 	}
+	if err := saveNewerDirectory(config, file.Directory()); err != nil {
+		return false, err
+	}
 	if usesArchive {
 		if err := os.Rename(path, filepath.Join(stagingPath, "replaced")); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return false, err
@@ -50,7 +53,7 @@ func RecoverShardWithArchive(ctx context.Context, config Config, shardID uint32,
 	return usesArchive, beginNewHistory(ctx, config, shardID, forcedRecoveryKey)
 }
 
-// stageArchivedShard installs a shard of file in archivedPath. It then saves the directory of file, if the server's copy is older.
+// stageArchivedShard installs a shard of file in archivedPath.
 func stageArchivedShard(config Config, shardID uint32, file *backup.File, archivedPath string) (err error) {
 	credentials, err := pki.LoadCredentials(config.CredentialsDirectory)
 	if err != nil {
@@ -66,13 +69,12 @@ func stageArchivedShard(config Config, shardID uint32, file *backup.File, archiv
 		return err
 	}
 	name, archived := credentials.Identity().Name, file.Directory()
-	isNewer := archived.Revision > own.Revision
 	switch {
 	case !archived.IsSameCluster(own):
 		return fmt.Errorf("the archive is of another cluster than the credentials in %s", config.CredentialsDirectory)
 	case shardID >= archived.CountReadyShards():
 		return fmt.Errorf("the archive has no shard %d; omit --archive if the shard is newer", shardID)
-	case isNewer && archived.FindServer(name) == nil:
+	case archived.Revision > own.Revision && archived.FindServer(name) == nil:
 		return fmt.Errorf("the archive shows that server %s was removed; recover on another server, or restore the archive", name)
 	}
 	if err := errors.Join(os.RemoveAll(filepath.Dir(archivedPath)), durable.CreateDirectory(archivedPath), markRecovery(archivedPath)); err != nil {
@@ -81,8 +83,14 @@ func stageArchivedShard(config Config, shardID uint32, file *backup.File, archiv
 	if err := file.InstallShard(vfs.Default, shardID, archivedPath); err != nil {
 		return errors.Join(fmt.Errorf("shard %d of the archive: %w", shardID, err), os.RemoveAll(filepath.Dir(archivedPath)))
 	}
-	if !isNewer {
-		return nil
+	return nil
+}
+
+// saveNewerDirectory saves archived if the server's copy is older.
+func saveNewerDirectory(config Config, archived directory.Directory) error {
+	own, err := directory.Load(config.CredentialsDirectory)
+	if err != nil || archived.Revision <= own.Revision {
+		return err
 	}
 	return archived.MergeForkedCopy(own).Save(config.CredentialsDirectory)
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc/codes"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -13,6 +14,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
 	"github.com/kobalt-orbital/umbra/internal/server/backup"
+	"github.com/kobalt-orbital/umbra/internal/shard"
 )
 
 // recoverWithArchive recovers shard 0 on the stopped server s0, and starts it.
@@ -150,4 +152,28 @@ func TestStatusShowsTheLastTermOfEachReplica(t *testing.T) {
 		}
 		return count == 3
 	})
+}
+
+func TestRecoveryRefusesTheArchiveOfAnotherLedger(t *testing.T) {
+	t.Parallel()
+	c, archiver, stopArchiver := startArchivedCluster(t, 1, provision.Options{})
+	c.submitAndWaitForArchive(archiver.Directory, 0, 2)
+	stopArchiver()
+	c.destroyServer("s0")
+	config := c.nodes["s0"].config
+	require.NoError(t, shard.Bootstrap(vfs.Default, directory.JoinShardPath(config.DataDirectory, 0), []string{"s0"}))
+	c.startServer("s0")
+	c.publishCells("p0")
+	require.Value(c.tenant.Submit(t.Context(), "of-the-second-ledger", newTestSpec(10)))
+	c.killServer("s0")
+	file := require.Value(backup.Open(archiver.Directory))
+	defer file.Close()
+
+	if _, err := RecoverShardWithArchive(t.Context(), config, 0, file); err == nil || !strings.Contains(err.Error(), "ledger_id") {
+		t.Errorf("error = %v, expected a refusal that names both ledgers", err)
+	}
+
+	require.NoError(t, RecoverShard(t.Context(), config, 0))
+	c.startServer("s0")
+	c.requireTasks("of-the-second-ledger")
 }

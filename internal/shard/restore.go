@@ -43,6 +43,7 @@ func ReadState(fs vfs.FS, directory string) (*ledger.State, error) {
 
 // LacksCommitsOf reports whether the replica in directory lacks the last transaction of the one in committedDirectory, which has only committed ones.
 // A higher sequence does not decide that, because a forced recovery also commits the entries that a deposed leader had only proposed.
+// It returns an error if the two belong to different ledgers.
 func LacksCommitsOf(fs vfs.FS, directory, committedDirectory string) (lacksCommits bool, _ error) {
 	committed, err := ReadState(fs, committedDirectory)
 	if err != nil || committed.Sequence() == 0 {
@@ -51,8 +52,15 @@ func LacksCommitsOf(fs vfs.FS, directory, committedDirectory string) (lacksCommi
 	sequence := committed.Sequence()
 	err = useStore(fs, directory, func(opened *store.Store) error {
 		state, _, err := loadState(opened)
-		if lacksCommits = state.Sequence() < sequence; lacksCommits || err != nil {
+		if err != nil {
 			return err
+		}
+		if state.CheckLedgerID(committed.GetLedgerID()) != nil && committed.CheckLedgerID(state.GetLedgerID()) != nil {
+			return fmt.Errorf("the replica has ledger_id=%d and the archive ledger_id=%d, so one is of a cluster that was created again with the same keys; "+
+				"use this cluster's archive, omit the archive, or move the replica aside", state.GetLedgerID(), committed.GetLedgerID())
+		}
+		if lacksCommits = state.Sequence() < sequence; lacksCommits {
+			return nil
 		}
 		transactions, err := opened.ReadFeed(context.Background(), sequence-1)
 		switch {

@@ -8,7 +8,7 @@ import (
 )
 
 // No inventory lists the result of a task without data. But a cell starts a stage on board only after the success of its
-// producers, so a version of that stage shows their success, and that of the tasks that they have waited for.
+// producers, so a version of that stage shows their success, and that of the tasks that they require.
 
 // finishReadProducers lets each live producer without data succeed, if one of listed has begun behind it.
 func (m *Manager) finishReadProducers(now int64, listed *ledgerpb.ListedVersions, report *umbrav1.RestoreReport) error {
@@ -22,16 +22,18 @@ func (m *Manager) finishReadProducers(now int64, listed *ledgerpb.ListedVersions
 	return nil
 }
 
-// finishProducer does so for the task with the given id, unless it was cancelled, has been dispatched as a stage since, or has a dependency that still blocks it.
+// finishProducer does so for the task with the given id, unless it was cancelled, has been dispatched as a stage since, or has a required dependency that has not succeeded.
 func (m *Manager) finishProducer(now int64, id uint64, report *umbrav1.RestoreReport) error {
 	old := m.state.Task(id)
 	if old == nil || ledger.NeedsObject(old.Spec) || !m.state.PredatesRestore(id) || m.findCancellation(old) != nil || ledger.IsBlocked(old) && ledger.IsStarted(old) {
 		return nil
 	}
-	for _, blockerID := range old.Spec.Pipeline.GetBlockerIds() {
-		err := m.finishProducer(now, blockerID, report)
-		if err != nil || m.state.HasTask(blockerID) || m.state.HasFailureMarker(blockerID) && old.Spec.Pipeline.Tolerance == nil {
-			return err
+	// The dependencies of a task that tolerates failures have ended, but not all of them need have succeeded.
+	if pipeline := old.Spec.Pipeline; pipeline.GetTolerance() == nil {
+		for _, blockerID := range pipeline.GetBlockerIds() {
+			if err := m.finishProducer(now, blockerID, report); err != nil || m.state.HasTask(blockerID) || m.state.HasFailureMarker(blockerID) {
+				return err
+			}
 		}
 	}
 	task := lifecycle.CopyTask(old)

@@ -84,7 +84,8 @@ func (o *Object) requestFrom(offset int64) (err error) {
 func (o *Object) skipToOffset(contentRange string, contentLength int64) error {
 	start, sizeBytes := int64(0), contentLength
 	if contentRange != "" {
-		if _, err := fmt.Sscanf(contentRange, "bytes %d-%d/%d", &start, new(int64), &sizeBytes); err != nil {
+		// RFC 9110 allows "*" for a size that the server does not know.
+		if _, err := fmt.Sscanf(strings.Replace(contentRange, "/*", "/-1", 1), "bytes %d-%d/%d", &start, new(int64), &sizeBytes); err != nil {
 			return fmt.Errorf("the response has Content-Range %q: %w", contentRange, err)
 		}
 	}

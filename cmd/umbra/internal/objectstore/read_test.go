@@ -24,6 +24,7 @@ func TestReadChecksTheResponseThatContinuesIt(t *testing.T) {
 		"requested range": {contentRange: "bytes 12-22/23", body: content[12:]},
 		"whole object":    {body: content},
 		"earlier range":   {contentRange: "bytes 6-22/23", body: content[6:]},
+		"unknown size":    {contentRange: "bytes 12-22/*", body: content[12:]},
 		"later range":     {contentRange: "bytes 19-22/23", body: content[19:], expectedError: "begins at byte 19"},
 		"unlabelled rest": {body: content[12:], expectedError: "of 11"},
 		"other version":   {etag: `"2"`, body: strings.ToUpper(content), expectedError: "replaced"},
