@@ -739,3 +739,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | The test of a plan's shard ran before the first probes | [bug-plan-test-precedes-probes](bug-plan-test-precedes-probes.md) |
 | A restore guessed at acknowledgements that the cells had seen | [bug-restore-ignores-acknowledgements](bug-restore-ignores-acknowledgements.md) |
 | A restore discarded points and results that had one copy | [bug-restore-discards-unreplicated-work](bug-restore-discards-unreplicated-work.md) |
+| A forced recovery replaced the replica with another ledger's archive | [bug-recovery-takes-foreign-archive](bug-recovery-takes-foreign-archive.md) |
+| A failure that a restore had counted used a second attempt | [bug-restore-counts-attempt-twice](bug-restore-counts-attempt-twice.md) |

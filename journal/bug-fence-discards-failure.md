@@ -11,6 +11,6 @@ If the deadline had passed, it was rejected without its exit code.
 so a failure with attempts left now uses one. It costs one report before a cell deletes a failure that the ledger no longer needs.
 
 **What remains.** An interruption and a timeout are not offered. Nor is a failure during a restore, which takes it from the inventories. By reading, not by a run: if a restore has counted an attempt from a copy
-of its result, and its own cell returns only after the restore but before another instance starts, the attempt is counted twice.
+of its result, and its own cell returns only after the restore but before another instance starts, the attempt is counted twice. That is [fixed](bug-restore-counts-attempt-twice.md).
 
 **Test.** `TestCollectingInstanceCommitsFailureOfFencedOne`.

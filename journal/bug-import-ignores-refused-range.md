@@ -8,4 +8,6 @@
 
 **Fix.** It reads `Content-Range`, skips what precedes its offset, and fails if the response begins later, or has another size or ETag.
 
+**Regression.** The parser refused `bytes 12-22/*`, which the RFC allows too. An unknown size is now not compared.
+
 **Test.** `TestReadChecksTheResponseThatContinuesIt`.

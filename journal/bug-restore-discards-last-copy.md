@@ -22,3 +22,6 @@ Counting the cells that the backup lacks caused that bug too. Refusing a cancell
 
 **Third case.** A cancellation now waits as `finish` does. Refusing it only while the third cell was disconnected was not enough: after that cell's return it was accepted before the task had adopted the version. So it is also refused while a task has outputs to adopt.
 The test is `TestCancellationWaitsForTheUnreachableHolderOfALastCopy`. `--force`, and copies on cells that the backup lacks, remain.
+
+**Fourth case.** A holder that has seen the acknowledgement [now says so](bug-restore-ignores-acknowledgements.md), and then counts without any replaced disk. After `--force`, the version is no longer discarded, but
+[becomes a recovery point](bug-restore-discards-unreplicated-work.md), for which the task waits like for any other. Its outputs are missing until the job has resumed from it. The test is `TestForcedFinishKeepsAnUnreachableLastCopyAsARecoveryPoint`.

@@ -7,7 +7,10 @@
 | An inventory had only the count of a version's outputs, so one with staged outputs could not be a recovery point | The label lists them, and the adoption takes the version as a point |
 | Only the backup's instance could be collected | A cell's offer of a later success replaces the task's fence |
 | A stage had run on board behind a producer without data, whose success no inventory lists | The stage's ancestry names that producer, which shows its success and that of its own dependencies |
-| A dispatched task without data started again at once, while its cell was in a gap | The restore's fence has the wait of any other |
+| A task without data started again at once, while its cell was in a gap | The restore's fence has the wait of any other |
+| A stage was rejected, or ran again, while its producer's result was being collected | It is collected behind that producer |
+| A partner saved a point under its claim just after its inventory | The inventory waits until the claim is refused |
+| A disk from before the restore used its grant again in a later gap, and the task was rejected meanwhile | The fence of a dispatch counts as stopped only at the deadline |
 | A result that could be neither adopted nor collected still refuted the claim of its rolled-back cell, so both were lost | Such a result is left out first |
 
 The first fix replaces [the points that the leader kept in memory](bug-restore-discards-staged-point.md). Those came from the jobs' records, which can outlast their data: 4 of the same
@@ -17,13 +20,20 @@ the backup's grant. That also ends `restore-records-later-point`, which failed 3
 **Options that lost.**
 
 - Adopting a result with its single copy. If that cell then dies, [the earlier outputs are gone too](bug-restore-adopts-version-of-dead-cell.md).
+- Letting every dependency of such a producer succeed. One that tolerates failures may have run behind a failed one.
 - Collecting a producer without data from its cell's offer. It fails if the lost history had taken that result, or the producer has started again.
 
-**Cost.** About 100 bytes of a label for each unacknowledged output, up to 64 outputs. A dispatched task without data waits for its cell for up to four times its run time.
+**Cost.** About 100 bytes of a label for each unacknowledged output, up to 64 outputs. A started task without data waits for its cell for up to four times its run time.
 
-**Checks.** The rule on collection accepts an instance of the lost history that follows the backup's last. It has no other change.
+**Checks.** The rule on collection accepts an instance of the lost history that follows the backup's last. `isReleasedByLostHistory` was reviewed by someone who did not write it. Its three cases are right, since such a cell obeys a committed
+schedule. But it also let a cell that knew of the restore delete a replaced version, which is now a violation. `TestCheckerAllowsADeletionInARestoreOnlyOnTheWordOfTheLostHistory` plants that.
 
-**Still open.** A job fails and copies its result, its cell is rolled back, and it then succeeds under its grant. If the failure was acknowledged just before the loss of the servers, the inventories are the same,
+On real processes, a `--local` point with a staged output, of a job that had started after the backup, was lost at 55d6251e, and is now kept (one run each).
+
+**Still open,** as `restore-discards-unreplicated-work`. A job fails and copies its result, its cell is rolled back, and it then succeeds under its grant. If the failure was acknowledged just before the loss of the servers, the inventories are the same,
 and the failure must stay. No restore can tell the two apart.
+
+**Still open,** as `restore-discards-stage-point`. A stage loses its points if its producer's result is collected after the restore. The ledger records no version of a stage before its producers have
+committed, in or outside a restore, and cells delete what it does not record. Adopting the producer's single copy is the first option above. Keeping such points would change that rule for stages, which was not tried.
 
 **Tests.** Those in `planner/restored_points_test.go` and `planner/restored_results_test.go`.

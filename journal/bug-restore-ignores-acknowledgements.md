@@ -8,6 +8,8 @@
 - A timeout was final in the lost history, and counted as revoked in the restore.
 - A claim that began from nothing was acknowledged. A holder in a gap still had the result of the run before the rollback, which the restore preferred.
 
+The first case repeats on real processes: at 55d6251e the `FAILED` task was `RUNNING` after the restore, and it now stays `FAILED` (one run each).
+
 **Cause.** A restore inferred each acknowledgement from copies and deletions. A job without a checkpoint deletes nothing, so it left no trace. Yet its holders had the answer in their last schedule.
 
 **Fix.** When a reconciliation begins, a cell remembers the acknowledged version of each object, and marks it in its inventory. A marked version is never retried, refuted or passed over for its lack of copies.

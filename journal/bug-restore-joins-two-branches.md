@@ -9,3 +9,7 @@
 **Fix.** It adopts only [ancestors](version-ancestry.md) of the newest version, and drops the backup's points that are none. The ledger checks the chain during a reconciliation too.
 
 **Test.** `TestRestoreDoesNotJoinTwoAttempts`, `TestRestoreDropsAPointOfTheBackupThatTheNewestVersionDoesNotContinue` and `TestLedgerRefusesAnotherBranchDuringAReconciliation`.
+
+**The script no longer reaches this case.** Its first attempt fails after a version that was copied and not acknowledged. That version is now [the attempt's last point](bug-exit-replaces-point.md), so the second
+attempt continues it, and commits its output before the restore. The script asserts that nothing is committed by then, and exits with 2. Without that assertion it passes, with the first attempt's output throughout.
+Two branches now need the loss of that point, which the first test above and the rollbacks of `TestRestoreWorkload` provide.

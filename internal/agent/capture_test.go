@@ -210,3 +210,17 @@ func TestShutdownKeepsUnsavedLogs(t *testing.T) {
 		t.Errorf("log = %q, error = %v, expected its line", content, err)
 	}
 }
+
+func TestInventoryListsTheUnacknowledgedOutputsOfAVersion(t *testing.T) {
+	p := startScriptedProgram(t)
+	earlier := p.runStep("a")
+	p.captureVersion(t.Context(), core.Operation{Purpose: core.PurposePeriodic})
+	later := p.runStep("b")
+
+	p.captureVersion(t.Context(), core.Operation{Purpose: core.PurposePeriodic, OutputCount: 1, UnacknowledgedOutputs: []*umbrav1.Output{earlier}})
+
+	versions := require.Value(p.workspace.cell.listVersions())
+	if outputs := versions[len(versions)-1].Checkpoint.NewOutputs; len(outputs) != 2 || outputs[0].Digest != earlier.Digest || outputs[1].Digest != later.Digest {
+		t.Errorf("new outputs = %v, expected %v and %v", outputs, earlier, later)
+	}
+}

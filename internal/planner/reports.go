@@ -103,6 +103,9 @@ func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitRe
 		task.Usage = report.Usage
 	}
 	task.WorkDone, task.WorkTime = max(0, report.WorkDone), now
+	if ledger.GetFencedInstance(old).GetIsFailureCounted() && task.FailedAttempts > 0 {
+		task.FailedAttempts-- // The exit is decided as it was when its instance ended.
+	}
 	class := lifecycle.ClassifyExit(now, task, report, p.ComputeRetryMemory(now, task, report))
 	if class == lifecycle.ExitRevoked {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_CONFLICT, "task %d has a higher limit than the one at which epoch=%d timed out", old.Id, old.Epoch)
@@ -120,6 +123,7 @@ func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitRe
 			task.FailedAttempts++
 		}
 	}
+	task.FailedAttempts = max(task.FailedAttempts, old.FailedAttempts)
 	defer p.liveness.RecordJobOutcome(now, old, report)
 	if !class.IsFinal() {
 		lifecycle.RecordEngineFault(task, report.EngineFault)

@@ -72,9 +72,7 @@ func (p *Planner) finishRestore(now int64, command *ledgerpb.FinishRestoreComman
 		if ledger.IsBlocked(old) && ledger.GetResumePoint(old) != nil && !slices.ContainsFunc(old.Spec.Pipeline.BlockerIds, lacksOutputs) {
 			task := lifecycle.CopyTask(old)
 			p.dependencies.UnblockTask(task)
-			if ledger.GetFencedInstance(task).GetHasExited() {
-				lifecycle.DecideTask(now, task, replication.RestoredCause) // It collects its result below.
-			} else {
+			if fenced := ledger.GetFencedInstance(task); !fenced.GetHasExited() || !p.liveness.CollectClaimedResult(now, task, fenced.Cell) {
 				lifecycle.DeferOrReject(now, task, replication.RestoredCause)
 			}
 			_ = p.committer.CommitTasks(now, task)

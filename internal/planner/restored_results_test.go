@@ -45,15 +45,11 @@ func TestRestoreKeepsAStageThatRanBehindProducersWithoutData(t *testing.T) {
 	}
 }
 
-func TestRestoredTaskWithoutDataAwaitsTheCellOfItsDispatch(t *testing.T) {
+func TestRestoredTaskWithoutDataAwaitsItsCell(t *testing.T) {
 	s := newTestShard(t, len(restoredCells), 1)
-	s.setLinkPlanSetting(&pb.LinkPlan{Platform: "p0", GroundLink: []*pb.LinkStep{{Start: s.now + 20*second}, {Start: s.now + 120*second, BitsPerSecond: 1e9}}})
 	s.publish("p1-c0", 10)
 	s.publish("p2-c0", 10)
-	s.submit("job", 100, minute, 10*hour)
-	s.advance(19 * second)
-	task := s.tasks["job"]
-	expectEqual(t, "epoch of the dispatch", ledger.GetDispatch(task).GetEpoch(), 1)
+	task := s.submit("job", 100, minute, 10*hour)
 	s.restore(minute)
 
 	s.sendInventory("p1-c0", &pb.InventoryReport{})
@@ -99,4 +95,48 @@ func TestRestoreInfersNoSuccessOfADependencyThatMayHaveFailed(t *testing.T) {
 
 	s.expectStatus("stage", pb.Status_STATUS_SUCCEEDED)
 	expectEqual(t, "whether the optional dependency has ended", ledger.IsFinished(s.tasks["optional"]), false)
+}
+
+func TestFailureThatARestoreHasCountedUsesNoSecondAttempt(t *testing.T) {
+	s := newTestShard(t, len(restoredCells), 1)
+	task := s.submit("job", 100, minute, 10*hour, asProgram, onCell(restoredCells[0]), func(spec *pb.Spec) {
+		spec.MaxAttempts, spec.Platforms = 2, []string{"p0"}
+	})
+	s.restore(minute)
+	failure := withAncestry(newStoredResult(task, 1, 1, 0, &pb.StoredExit{AttemptNumber: 1, ExitCode: 1}), 1, nil)
+	for _, cell := range restoredCells[1:] {
+		s.sendInventory(cell, &pb.InventoryReport{Versions: []*pb.StoredVersion{failure}})
+	}
+	s.execute(newFinishCommand(true))
+	expectEqual(t, "failed attempts after the restore", s.tasks["job"].FailedAttempts, 1)
+
+	// The job's cell has not seen the restore, and offers the same failure.
+	s.publish(task.Cell, 10)
+	s.register(task.Cell, s.state.Cell(task.Cell).Record.Agent)
+	s.offerResult(task.Cell, task.Id, 1)
+	expectEqual(t, "is collecting", ledger.IsCollecting(s.tasks["job"]), true)
+	s.execute(newExitCommand(s.tasks["job"], &pb.ExitReport{ExitCode: 1}))
+
+	s.expectStatus("job", pb.Status_STATUS_PENDING)
+	expectEqual(t, "failed attempts", s.tasks["job"].FailedAttempts, 1)
+}
+
+func TestRestoreCollectsAStageBehindAProducerThatIsCollected(t *testing.T) {
+	s := newTestShard(t, len(restoredCells), 1)
+	producer := s.submit("producer", 100, minute, 10*hour, asProgram, onCell(restoredCells[0]), dependingOn())
+	stage := s.submit("stage", 100, minute, 2*minute+30*second, asProgram, dependingOn("producer"))
+	s.restore(2 * minute) // The stage has no time to run again.
+	produced := newStoredResult(producer, 1, 2, 2, &pb.StoredExit{})
+	s.offerResult(producer.Cell, producer.Id, 1)
+	s.offerResult(producer.Cell, stage.Id, 1)
+	s.sendInventories(newStoredCheckpoint(producer, 1, 1, 1), produced, withProducerResult(newStoredResult(stage, 1, 1, 1, &pb.StoredExit{}), produced))
+
+	s.execute(newFinishCommand(true)) // The producer's result has not been copied.
+	s.settle()
+	expectEqual(t, "whether the stage is collecting", ledger.IsCollecting(s.tasks["stage"]), true)
+	s.reportVersion(newStoredResult(producer, s.tasks["producer"].Epoch, 2, 2, &pb.StoredExit{}), false)
+	s.settle()
+	s.reportVersion(withProducerResult(newStoredResult(stage, s.tasks["stage"].Epoch, 1, 1, &pb.StoredExit{}), produced), false)
+
+	s.expectStatus("stage", pb.Status_STATUS_SUCCEEDED)
 }

@@ -187,3 +187,22 @@ func TestRestoreKeepsAResultIfInventoriesPrecedeTheirHeartbeats(t *testing.T) {
 
 	s.expectStatus("job", pb.Status_STATUS_FAILED)
 }
+
+func TestForcedFinishKeepsAnUnreachableLastCopyAsARecoveryPoint(t *testing.T) {
+	s := newTestShard(t, len(restoredCells), 1)
+	task := s.submit("job", 100, minute, 10*hour, asProgram)
+	s.restore(minute)
+	later := withOutputs(newStoredCheckpoint(task, 1, 2, 2), "second")
+	later.Checkpoint.WorkDone = 100 * watt * 30 * second
+	s.sendInventories(newStoredCheckpoint(task, 1, 1, 1), later)
+	s.advanceHearing(30*second, "p1-c0", "p2-c0")
+
+	s.execute(newFinishCommand(true))
+	s.advanceHearing(30*second, "p1-c0", "p2-c0")
+	s.expectStatus("job", pb.Status_STATUS_PENDING)
+	s.register("p0-c0", s.state.Cell("p0-c0").Record.Agent)
+	s.advanceHearing(5*second, restoredCells...)
+
+	s.expectStatus("job", pb.Status_STATUS_STARTED)
+	expectEqual(t, "outputs of the resume point", ledger.GetResumePoint(s.tasks["job"]).GetOutputCount(), 2)
+}

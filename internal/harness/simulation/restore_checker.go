@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
@@ -32,15 +33,15 @@ func (l *ledgerChecker) collectsLostInstance(task *ledgerpb.Task) bool {
 	})
 }
 
-// isReleasedByLostHistory reports whether the shard is reconciling, and the cell deletes its copy of content on the word of the lost history:
-// an acknowledgement there has replaced it, or the cell has yet to learn of the restore, and there it is no replica or the task has ended without that version.
+// isReleasedByLostHistory reports whether the cell has yet to learn of the restore, and deletes its copy of content on the word of the lost history:
+// an acknowledgement there has replaced it, the cell is no replica there, or the task has ended without that version.
 func (l *ledgerChecker) isReleasedByLostHistory(id uint64, content *ledgerpb.Content, cell string) bool {
 	record := l.cells[cell]
 	isUnaware := l.isReconciling() && record.GetLiveness() != ledgerpb.Liveness_LIVENESS_CONNECTED && record.GetReconciliation() != ledgerpb.Reconciliation_RECONCILIATION_INVENTORY_RECEIVED
 	lost := l.lostRecords[id]
 	order := ledger.CompareVersions(content, lost.GetCheckpoint().GetContent())
 	isAbandoned := lost != nil && !isLive(lost) && order > 0
-	return order < 0 || isUnaware && (ledger.FindReplica(l.lostObjects[id], cell) == nil || isAbandoned)
+	return isUnaware && (order < 0 || ledger.FindReplica(l.lostObjects[id], cell) == nil || isAbandoned)
 }
 
 // recordInventory notes the changes of the lost history that report, which may be nil, returns.
@@ -62,7 +63,8 @@ func (l *ledgerChecker) checkRestoreEnd(transaction *ledgerpb.Transaction) {
 		task := revisions[len(revisions)-1]
 		content, lost := task.Checkpoint.GetContent(), l.lostRecords[task.Id]
 		if !l.descendsFrom(content, lost.GetCheckpoint().GetContent()) {
-			l.cluster.Failf("P3: the restore has lost the acknowledged checkpoint {%v} of %v", lost.Checkpoint.Content, taskSummary{task})
+			l.cluster.Failf("P3: the restore has lost the acknowledged checkpoint {%v}, which is on the disks of %v, of %v",
+				lost.Checkpoint.Content, l.listDisksWith(task.Id, lost.Checkpoint.Content), taskSummary{task})
 		}
 		// A requeue that no cell has kept is lost, and a later one begins another count.
 		if lost != nil && lost.RequeueCount == task.RequeueCount {
@@ -75,6 +77,13 @@ func (l *ledgerChecker) checkRestoreEnd(transaction *ledgerpb.Transaction) {
 		}
 	}
 	l.lostRecords, l.returnedHistory = nil, nil
+}
+
+// listDisksWith returns the cells whose present disks have an intact copy of content.
+func (l *ledgerChecker) listDisksWith(id uint64, content *ledgerpb.Content) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(l.cells)), func(name string) bool {
+		return l.findDisk == nil || l.findDisk(name).findIntactVersion(id, content) == nil
+	})
 }
 
 // checkRestoredOutcome checks that task has ended as lost did, if that left a result or a cell has returned its cancellation.

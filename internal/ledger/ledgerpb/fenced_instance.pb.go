@@ -45,9 +45,11 @@ type FencedInstance struct {
 	Partner      string `protobuf:"bytes,620,opt,name=partner,proto3" json:"partner,omitempty"`
 	PartnerEpoch uint64 `protobuf:"varint,621,opt,name=partner_epoch,json=partnerEpoch,proto3" json:"partner_epoch,omitempty"`
 	// Until this time the task starts no instance while one of the cells has yet to report.
-	WaitUntil     int64 `protobuf:"varint,623,opt,name=wait_until,json=waitUntil,proto3" json:"wait_until,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WaitUntil int64 `protobuf:"varint,623,opt,name=wait_until,json=waitUntil,proto3" json:"wait_until,omitempty"`
+	// A restore has counted a failed attempt for the instance or a later one, so the collection of its failure uses no other.
+	IsFailureCounted bool `protobuf:"varint,624,opt,name=is_failure_counted,json=isFailureCounted,proto3" json:"is_failure_counted,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FencedInstance) Reset() {
@@ -164,6 +166,13 @@ func (x *FencedInstance) GetWaitUntil() int64 {
 	return 0
 }
 
+func (x *FencedInstance) GetIsFailureCounted() bool {
+	if x != nil {
+		return x.IsFailureCounted
+	}
+	return false
+}
+
 // MissingResultReport states that the cell has no result for a collecting instance to commit.
 type MissingResultReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -221,7 +230,7 @@ var File_ledger_ledgerpb_fenced_instance_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_fenced_instance_proto_rawDesc = "" +
 	"\n" +
-	"%ledger/ledgerpb/fenced_instance.proto\x12\fumbra.ledger\x1a\x13umbra/v1/task.proto\"\xde\x03\n" +
+	"%ledger/ledgerpb/fenced_instance.proto\x12\fumbra.ledger\x1a\x13umbra/v1/task.proto\"\x8d\x04\n" +
 	"\x0eFencedInstance\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1d\n" +
@@ -238,7 +247,8 @@ const file_ledger_ledgerpb_fenced_instance_proto_rawDesc = "" +
 	"\apartner\x18\xec\x04 \x01(\tR\apartner\x12$\n" +
 	"\rpartner_epoch\x18\xed\x04 \x01(\x04R\fpartnerEpoch\x12\x1e\n" +
 	"\n" +
-	"wait_until\x18\xef\x04 \x01(\x03R\twaitUntil\"D\n" +
+	"wait_until\x18\xef\x04 \x01(\x03R\twaitUntil\x12-\n" +
+	"\x12is_failure_counted\x18\xf0\x04 \x01(\bR\x10isFailureCounted\"D\n" +
 	"\x13MissingResultReport\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epochB:Z8github.com/kobalt-orbital/umbra/internal/ledger/ledgerpbb\x06proto3"

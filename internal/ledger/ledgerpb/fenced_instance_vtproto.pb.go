@@ -49,6 +49,18 @@ func (m *FencedInstance) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsFailureCounted {
+		i--
+		if m.IsFailureCounted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x27
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.WaitUntil != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitUntil))
 		i--
@@ -213,6 +225,9 @@ func (m *FencedInstance) SizeVT() (n int) {
 	}
 	if m.WaitUntil != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WaitUntil))
+	}
+	if m.IsFailureCounted {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -518,6 +533,26 @@ func (m *FencedInstance) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 624:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFailureCounted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFailureCounted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -94,8 +94,31 @@ func (m *Monitor) CollectFromUnresolvedCell(now int64, task *ledgerpb.Task) bool
 func (m *Monitor) CollectRestoredResults(now int64) {
 	for _, task := range m.state.Tasks() {
 		if fenced := ledger.GetFencedInstance(task); fenced.GetHasExited() && (m.HasReported(now, fenced.Cell) || m.MayReturnWork(now, task, fenced.Cell)) {
-			m.CollectResult(now, fenced.Cell, &ledgerpb.Instance{TaskId: task.Id, Epoch: fenced.Epoch})
+			if ledger.IsBlocked(task) && !ledger.IsStarted(task) {
+				m.collectRestoredStage(now, task)
+			} else {
+				m.CollectResult(now, fenced.Cell, &ledgerpb.Instance{TaskId: task.Id, Epoch: fenced.Epoch})
+			}
 		}
+	}
+}
+
+// collectRestoredStage has old, a stage that waits, collect its result behind its unfinished dependencies, if those all collect theirs.
+func (m *Monitor) collectRestoredStage(now int64, old *ledgerpb.Task) {
+	task, fenced := lifecycle.CopyTask(old), lifecycle.DescribeFence(now, old)
+	dispatch := &ledgerpb.Dispatch{Epoch: fenced.TaskEpoch, Start: now}
+	for _, id := range old.Spec.Pipeline.BlockerIds {
+		switch producer := m.state.Task(id); {
+		case ledger.IsCollecting(producer):
+			dispatch.Producers = append(dispatch.Producers, &ledgerpb.Producer{TaskId: id, Epoch: producer.Epoch})
+		case producer != nil || m.state.HasFailureMarker(id):
+			return
+		}
+	}
+	if m.canStoreResult(old, fenced) && !lifecycle.IsAwaitingApproval(old) {
+		startCollection(now, task, fenced, umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET)
+		task.Dispatch = dispatch
+		_ = m.committer.CommitTasks(now, task)
 	}
 }
 
@@ -160,8 +183,13 @@ func startCollection(now int64, task *ledgerpb.Task, fenced *ledgerpb.FencedInst
 
 // canCollect reports whether the ledger admits a collecting instance of the task on the cell of fenced, which may be nil.
 func (m *Monitor) canCollect(task *ledgerpb.Task, fenced *ledgerpb.FencedInstance) bool {
+	return !m.state.MayAdoptData(task) && (!ledger.IsBlocked(task) || ledger.IsStarted(m.state.Task(task.Id))) && m.canStoreResult(task, fenced)
+}
+
+// canStoreResult reports whether the cell of fenced, which may be nil, is or can become a replica of the task's object.
+func (m *Monitor) canStoreResult(task *ledgerpb.Task, fenced *ledgerpb.FencedInstance) bool {
 	cell, object := m.state.Cell(fenced.GetCell()), m.state.Object(task.Id)
-	return cell != nil && !m.state.MayAdoptData(task) && (!ledger.IsBlocked(task) || ledger.IsStarted(m.state.Task(task.Id))) &&
+	return cell != nil &&
 		(object == nil || ledger.FindReplica(object, cell.Name) != nil || cell.GetVacancy().Get(timeline.Storage) >= object.ReservedBytes+task.Spec.UnpackedBytes)
 }
 

@@ -104,6 +104,10 @@ func (m *Manager) adoptFailedAttempts(now int64, id uint64, discards []*ledgerpb
 	if task.FailedAttempts == old.FailedAttempts {
 		return nil
 	}
+	if fenced := ledger.GetFencedInstance(task); fenced != nil {
+		task.FencedInstance = ledger.CopyMessage(fenced)
+		task.FencedInstance.IsFailureCounted = true
+	}
 	return m.committer.CommitTasks(now, task)
 }
 

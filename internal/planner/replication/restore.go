@@ -124,16 +124,19 @@ func PlanRestore(state *ledger.State, now int64, platforms []string) []*ledgerpb
 }
 
 // describeRestoredFence returns the FencedInstance of restored, which follows old, or nil. The restore is a fence like any other: the task
-// may still collect the result of its last instance, and if that was dispatched, it waits for its cells as for one that is lost since a gap.
+// may still collect the result of its last instance, and waits for its cells as for one that is lost since a gap.
+// A task with data waits for every inventory instead, unless the operator forces the finish, which only a dispatch outlasts.
 func describeRestoredFence(lost lostPeriod, old, restored *ledgerpb.Task) *ledgerpb.FencedInstance {
 	fenced := lifecycle.DescribeFence(lost.start, old)
 	if fenced == nil || ledger.IsBlocked(old) {
 		return nil
 	}
 	fenced.TaskEpoch = restored.Epoch
-	if resumePoint := ledger.GetResumePoint(restored); ledger.GetDispatch(old) != nil {
+	if resumePoint := ledger.GetResumePoint(restored); ledger.GetDispatch(old) != nil || !ledger.NeedsObject(old.Spec) {
 		runTime := (ledger.ComputeTotalWork(restored) - resumePoint.GetWorkDone()) / restored.Spec.Power
 		fenced.WaitUntil = lost.end + ComputeResetWait(runTime, lifecycle.ComputeRestartExpiry(restored, resumePoint)-lost.end)
+	}
+	if ledger.GetDispatch(old) != nil {
 		// The lost history may have granted it power until then, and a disk from that history can still use the grant.
 		fenced.StoppedAt = max(fenced.StoppedAt, old.Spec.Deadline)
 	}
