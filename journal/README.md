@@ -14,6 +14,7 @@ that the code had when they were written. Packages are below `internal/`, except
 | Imports and exports run in the client | [imports-and-exports](imports-and-exports.md) | `cmd/umbra` | Current |
 | Lending unused power, and finishing overruns | [lending](lending.md) | `planner`, `agent/core` | Current |
 | What a false declaration gains | [incentives](incentives.md) | `harness/evaluator` | Current |
+| The mission's goodput on 640 cells, and the margins of uncertain run times | [mission-at-full-size-goodput](mission-at-full-size-goodput.md) | `planner` | Current |
 | Where the mission's goodput goes | [mission-losses](mission-losses.md) | `planner` | Current |
 | Pipelines, data and false declarations on fresh seeds | [real-tenants](real-tenants.md) | `planner` | Current |
 | A fluid plan decides which tasks run | [fluid-plan](fluid-plan.md) | `planner/fluid` | Current |

@@ -16,7 +16,7 @@ type InstanceSummary struct {
 	Rank      ledgerpb.Rank
 	// IsLeaving is set during a move, and by a scheduled eviction.
 	IsLeaving, IsBorrowing bool
-	deadline, power        int64
+	targetEnd, power       int64
 	// The job has remainingWork left at start, and draws grantedPower until end. The summary holds only in that interval.
 	start, end, remainingWork, grantedPower int64
 }
@@ -25,7 +25,7 @@ type InstanceSummary struct {
 func SummarizeInstance(now int64, task *ledgerpb.Task) InstanceSummary {
 	summary := InstanceSummary{
 		ID: task.Id, GrantedAt: task.Lease.GetGrantedAt(), Rank: GetRank(task), IsLeaving: task.Move != nil || HasScheduledEviction(task),
-		IsBorrowing: IsBorrowing(task), deadline: task.Spec.Deadline, power: task.Spec.Power, start: now, end: timeline.Forever,
+		IsBorrowing: IsBorrowing(task), targetEnd: task.Spec.Deadline - GetTargetLead(task), power: task.Spec.Power, start: now, end: timeline.Forever,
 	}
 	if HasJobExited(task) {
 		return summary
@@ -43,9 +43,9 @@ func SummarizeInstance(now int64, task *ledgerpb.Task) InstanceSummary {
 	return summary
 }
 
-// ComputeSlack returns for how many milliseconds the job could be suspended from now on, and still meet its deadline. The summary holds at now.
+// ComputeSlack returns for how many milliseconds the job could be suspended from now on, and still keep its GetTargetLead. The summary holds at now.
 func (s *InstanceSummary) ComputeSlack(now int64) int64 {
-	return s.deadline - now - max(0, s.remainingWork-s.grantedPower*(now-s.start))/s.power
+	return s.targetEnd - now - max(0, s.remainingWork-s.grantedPower*(now-s.start))/s.power
 }
 
 // SummarizeLessees returns the summaries at now of the cell's revocable instances that have a lease, in order of id.

@@ -248,7 +248,7 @@ func (p *Planner) findExpiryCause(now int64, task *ledgerpb.Task, owner *tenant)
 
 // rejectExpired rejects task, a new record that can wait no longer, and suggests a deadline that would fit.
 func (p *Planner) rejectExpired(now int64, task *ledgerpb.Task, cause lifecycle.Cause) {
-	if p.replanExpiredStage(now, task, cause) {
+	if p.replanExpiredTask(now, task, cause) {
 		return
 	}
 	if ledger.IsBlocked(task) {

@@ -148,7 +148,8 @@ func (p *Planner) computeMoveAllowance(task *ledgerpb.Task, cell *cellEntry) int
 // checkHost returns why cell cannot have an instance of the task, whatever is free there.
 func (p *Planner) checkHost(task *ledgerpb.Task, cell *cellEntry) (lifecycle.Cause, bool) {
 	// A cell stays schedulable until the first scan in its gap, but would learn of a new instance only at its next contact.
-	return p.checkHostInService(task, cell, cell.isSchedulable && (task.Cell == cell.name && ledger.IsStarted(task) || !p.liveness.IsEnteringGap(p.getTime(), cell.Cell)))
+	isInService := cell.isSchedulable && (task.Cell == cell.name && ledger.IsStarted(task) || !p.liveness.IsEnteringGap(p.getTime(), cell.Cell))
+	return p.checkHostInService(task, cell, isInService && !p.avoidsGap(p.getTime(), task, cell))
 }
 
 // checkHostInService is checkHost with isInService in place of cell.isSchedulable.

@@ -130,7 +130,7 @@ func (p *Planner) canDispatch(now int64, task *ledgerpb.Task, cell *cellEntry, s
 	if ledger.GetExpectedDuration(task) > task.Spec.Duration && !ledger.HasAdvanceReservation(task) && start > now {
 		return false
 	}
-	if owner := p.getTenant(task.Tenant); owner.leasedPower > 0 && p.needsQuotaOfSave(task, owner) {
+	if owner := p.getTenant(task.Tenant); owner.leasedPower > 0 && p.needsQuotaOfSave(task, owner) || p.avoidsGap(start, task, cell) {
 		return false
 	}
 	_, isOccupied := p.checkVacancyOf(now, task, cell)

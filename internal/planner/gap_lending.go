@@ -7,6 +7,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/gaps"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/profiles"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
@@ -33,7 +34,9 @@ func (p *Planner) isFillingGap(now int64, cell *cellEntry) bool {
 func (p *Planner) predictNeededPower(now int64, task *ledgerpb.Task) int64 {
 	spec := task.Spec
 	elapsedTime, remainingTime := ledger.EstimateWorkDone(task, now)/spec.Power, max(1, lifecycle.ComputeRemainingWork(now, task)/spec.Power)
-	expectedPower, duration, _ := p.usagePrior.EstimateUse(task)
+	refreshed := lifecycle.CopyTask(task)
+	profiles.RefreshPrediction(p.state, refreshed)
+	expectedPower, duration, _ := p.usagePrior.EstimateUse(refreshed)
 	expectedTime := max(duration-elapsedTime, elapsedTime/elapsedTimeDivisor) * expectedTimePercent / 100
 	meanPower := timeline.MulDiv(expectedPower, min(expectedTime, remainingTime), remainingTime)
 	if power := max(meanPower, timeline.DivideUp(ledger.GetMinNeededPower(spec, nil), minNeedDivisor)); power < spec.Power {

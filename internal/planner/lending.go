@@ -21,6 +21,9 @@ import (
 // lendingProbeCount is how many cells a task asks for a lease. The cells offer what becomes spare later.
 const lendingProbeCount = 4
 
+// A lease that gives no more power at once replaces another only if it saves that one's remaining time over leaseGainDivisor.
+const leaseGainDivisor = 5
+
 // A suspended job displaces the borrowers whose slack exceeds displacedSlackFactor times its own, and its remaining run time
 // over displacedSlackDivisor. Two jobs that cannot both finish would otherwise displace each other in turn; see journal/lending.md.
 const displacedSlackFactor, displacedSlackDivisor = 2, 4
@@ -203,7 +206,7 @@ func (p *Planner) lendSpareLoad(now int64, cell *cellEntry) bool {
 		ledger.AddLeasedLoad(budget, old, cell.name, -1)
 		p.committer.AddCost(1)
 		profile, found := preemption.FitLease(budget, old, demand, p.scratch.profile)
-		if p.scratch.profile = profile; found {
+		if p.scratch.profile = profile; found && isWorthNewLease(now, old, profile) {
 			task := lifecycle.CopyTask(old)
 			lifecycle.ReplaceProfile(now, task, profile)
 			if preemption.LowersPresentPower(now, old, profile) {
@@ -219,6 +222,13 @@ func (p *Planner) lendSpareLoad(now int64, cell *cellEntry) bool {
 		}
 	}
 	return !cell.HasLenders() || p.runFill(fill{now: now, start: now, cell: cell, isLending: true})
+}
+
+// isWorthNewLease reports whether profile, which ends before the task's lease, is worth a transaction. The later parts of
+// a lease change with each exit on its cell, so a small gain in those waits until it concerns the present.
+func isWorthNewLease(now int64, task *ledgerpb.Task, profile []timeline.Grant) bool {
+	end := lifecycle.GetReservationEnd(task)
+	return profile[0].Start <= now && profile[0].Load.Power > ledger.FindSegment(task.Lease.Segments, now).GetPower() || end-getEnd(profile) > (end-now)/leaseGainDivisor
 }
 
 // resumeOnLease gives an instance whose profile has ended a lease that covers it on its own cell, if there is one.

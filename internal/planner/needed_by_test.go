@@ -1,10 +1,8 @@
 package planner
 
 import (
-	"fmt"
 	"testing"
 
-	"github.com/kobalt-orbital/umbra/internal/base/require"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -34,11 +32,9 @@ func TestUnrelatedShortJobDelaysNoProducer(t *testing.T) {
 	s.advance(second)
 
 	s.expectStatus("tile", pb.Status_STATUS_STARTED)
-	var violation error
 	if lead := mosaic.Spec.Deadline - s.tasks["tile"].NeededBy; lead < mosaic.Spec.Duration {
-		violation = fmt.Errorf("needed_by is %d ms before the deadline, expected at least %d", lead, mosaic.Spec.Duration)
+		t.Errorf("needed_by is %d ms before the deadline, expected at least %d", lead, mosaic.Spec.Duration)
 	}
-	require.ExpectedFailure(t, "prediction-delays-producer", violation)
 }
 
 func TestCutPostponesNoProducerPastNeededBy(t *testing.T) {
@@ -52,5 +48,5 @@ func TestCutPostponesNoProducerPastNeededBy(t *testing.T) {
 	s.publish("p0-c0", 1100)
 	s.advance(minute)
 
-	require.ExpectedFailure(t, "producer-is-postponed-past-need", s.checkStatus("mosaic", pb.Status_STATUS_SUCCEEDED))
+	s.expectStatus("mosaic", pb.Status_STATUS_SUCCEEDED)
 }

@@ -59,7 +59,7 @@ func (p *Planner) computeReservationTime(task *ledgerpb.Task, level tier) int64 
 	if p.fleet.isLarge(task.Spec) {
 		lead = ledger.GetInitialDuration(task) * largeLeadPercent / 100
 	}
-	time := lifecycle.ComputeExpiry(task) - lifecycle.GetTargetLead(task) - lead - (p.computeStartMargin(task) - lifecycle.MinFinishMargin)
+	time := lifecycle.ComputeExpiry(task) - ledger.GetTargetLead(task) - lead - (p.computeStartMargin(task) - lifecycle.MinFinishMargin)
 	return min(time, pipelines.ComputeUrgentTime(task))
 }
 
@@ -108,7 +108,7 @@ func (p *Planner) needsExitOfHolder(task *ledgerpb.Task, nominee *nomination, pl
 
 // nominateForTarget is nominatePlacement with Task.NeededBy as the deadline, for as long as that can be met.
 func (p *Planner) nominateForTarget(now int64, task *ledgerpb.Task, owner *tenant) nomination {
-	lead := lifecycle.GetTargetLead(task)
+	lead := task.Spec.Deadline - ledger.GetTargetFinish(task)
 	if lead == 0 || now >= lifecycle.ComputeExpiry(task)-lead {
 		return p.nominatePlacement(now, task, owner)
 	}

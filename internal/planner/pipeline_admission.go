@@ -100,14 +100,15 @@ func (p *Planner) endPipelineWait(now int64, w *waiter, old *ledgerpb.Task) {
 		return
 	}
 	task := lifecycle.CopyTask(old)
+	task.NeededBy = p.dependencies.GetNeededBy(task)
 	p.commitRetry(now, w, old, append(p.admitTask(now, task, w.owner), task)...)
 }
 
-// replanExpiredStage reports whether task, a new record that has expired, is a stage that can wait on with a shorter plan. A declaration that
-// fitted the whole time to the deadline need not fit what the earlier stages leave of it, and their work would be lost with the task.
-func (p *Planner) replanExpiredStage(now int64, task *ledgerpb.Task, cause lifecycle.Cause) bool {
+// replanExpiredTask reports whether task, a new record that has expired, can wait on with a shorter plan. A declaration that
+// fitted the whole time to the deadline need not fit what the backlog, or the earlier stages of its pipeline, leave of it.
+func (p *Planner) replanExpiredTask(now int64, task *ledgerpb.Task, cause lifecycle.Cause) bool {
 	isStage := ledger.HasDependencies(task.Spec) || ledger.ContinuesPipeline(task) || p.dependencies.HasConsumers(task.Id)
-	if !isStage || ledger.IsAbandoned(task) || task.Epoch > 0 || task.Decision == nil || !profiles.ShortenPlan(p.state, now, task) {
+	if ledger.IsAbandoned(task) || task.Epoch > 0 || task.Decision == nil || !profiles.ShortenPlan(p.state, now, task, isStage) {
 		return false
 	}
 	if !ledger.IsBlocked(task) {

@@ -9,6 +9,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
+	"github.com/kobalt-orbital/umbra/internal/planner/profiles"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
@@ -101,6 +102,9 @@ func (s *search) probeCell(cell *cellEntry) bool {
 	demand.End = min(demand.End, s.bestCost-1)
 	profile, found := p.fitDemand(s.now, s.task, cell, &demand)
 	if !found || p.yieldsToOverrun(s.now, s.task, cell, &demand, profile) || p.losesWindowInGap(s.now, s.task, cell, profile[0].Start) {
+		return false
+	}
+	if profile[0].Start > s.now && p.avoidsGap(profile[0].Start, s.task, cell) {
 		return false
 	}
 	cost := getEnd(profile)
@@ -249,6 +253,7 @@ func (p *Planner) assignProfile(now int64, task *ledgerpb.Task, cell *cellEntry,
 
 // startInstance issues an epoch to task, a new record with a reservation on cell.
 func (p *Planner) startInstance(now int64, task *ledgerpb.Task, cell *cellEntry) {
+	profiles.RefreshPrediction(p.state, task)
 	start := max(now, task.Reservation[0].Start)
 	task.WorkTime = start + min(p.replicas.EstimateStagingTime(task, cell.Cell), max(0, task.Spec.Deadline-start))
 	task.Status = ledgerpb.Status_STATUS_STARTED

@@ -47,8 +47,8 @@ func TestOnlyADeclarationThatMissesItsDeadlineIsShortened(t *testing.T) {
 		timeout, expected int64
 	}{
 		"feasible":        {mayOverrun, 10 * declaredTime, declaredTime},
-		"similar jobs":    {mayOverrun, timeout, trueTime * 11 / 10},
-		"another command": {func(spec *pb.Spec) { spec.Exec = &umbrav1.ExecJob{Command: []string{"other"}} }, timeout, trueTime * 11 / 10},
+		"similar jobs":    {mayOverrun, timeout, trueTime * 143 / 100},
+		"another command": {func(spec *pb.Spec) { spec.Exec = &umbrav1.ExecJob{Command: []string{"other"}} }, timeout, trueTime * 21 / 10},
 		"critical":        {asCritical, timeout, timeout - 4_000},
 		"no suspension":   {withoutSuspension, timeout, timeout - 4_000},
 	} {
@@ -170,9 +170,73 @@ func TestStageThatIsShortenedLateListsTheChange(t *testing.T) {
 	s.advance(22 * second)
 
 	s.expectStatus("calibrate", pb.Status_STATUS_SUCCEEDED)
-	var violation error
 	if task := s.tasks["render"]; task.Decision.Outcome != rejected && !hasChange(task, umbrav1.ChangeKind_CHANGE_KIND_SHORTER_DURATION) {
-		violation = fmt.Errorf("decision = %v, expected a rejection or a shorter duration", task.Decision)
+		t.Errorf("decision = %v, expected a rejection or a shorter duration", task.Decision)
 	}
-	require.ExpectedFailure(t, "late-stage-is-shortened-silently", violation)
+}
+
+func TestTaskThatHasWaitedTooLongForItsDeclarationIsPlannedFromSimilarJobs(t *testing.T) {
+	for name, test := range map[string]struct {
+		option   specOption
+		busyTime int64
+		expected pb.Status
+	}{
+		"similar jobs":    {mayOverrun, 5 * trueTime, pb.Status_STATUS_STARTED},
+		"too late":        {mayOverrun, 6 * trueTime, pb.Status_STATUS_REJECTED},
+		"another command": {func(spec *pb.Spec) { spec.Exec = &umbrav1.ExecJob{Command: []string{"other"}} }, 4 * trueTime, pb.Status_STATUS_REJECTED},
+		"no suspension":   {withoutSuspension, 5 * trueTime, pb.Status_STATUS_REJECTED},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newTestShard(t, 1, 1)
+			s.finishPrograms("earlier", 3)
+			s.submit("busy", 1500, test.busyTime, test.busyTime+second, asCritical)
+			s.submit("job", 1000, declaredTime, declaredTime+trueTime, mayOverrun, test.option)
+
+			s.advance(test.busyTime + second)
+
+			s.expectStatus("job", test.expected)
+			expectEqual(t, "lists the shorter duration", hasChange(s.tasks["job"], umbrav1.ChangeKind_CHANGE_KIND_SHORTER_DURATION), test.expected == pb.Status_STATUS_STARTED)
+		})
+	}
+}
+
+func TestJobThatMayOutlastItsPlanIsNotPostponedToItsDeadline(t *testing.T) {
+	for name, test := range map[string]struct {
+		option   specOption
+		expected pb.Status
+	}{"predicted": {mayOverrun, pb.Status_STATUS_REJECTED}, "prediction disabled": {withoutPrediction, pb.Status_STATUS_SUCCEEDED}} {
+		t.Run(name, func(t *testing.T) {
+			s := newTestShard(t, 1, 1)
+			s.finishPrograms("earlier", 3, func(spec *pb.Spec) { spec.Duration = trueTime })
+			s.submit("job", 1000, trueTime, 2*trueTime, mayOverrun, test.option)
+			s.submit("urgent", 1000, trueTime/2, trueTime)
+
+			s.advance(trueTime)
+
+			s.expectStatus("urgent", test.expected)
+		})
+	}
+}
+
+func TestStageOfATenantWithoutAProfileWaitsOnAsATrial(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.submit("calibrate", 100, 40*second, 100*second, dependingOn())
+	s.submit("render", 100, 80*second, 100*second, mayOverrun, dependingOn("calibrate"))
+
+	s.advance(41 * second)
+
+	s.expectStatus("render", pb.Status_STATUS_STARTED)
+	expectEqual(t, "lists the shorter duration", hasChange(s.tasks["render"], umbrav1.ChangeKind_CHANGE_KIND_SHORTER_DURATION), true)
+}
+
+func TestPredictionIsMadeAgainAtTheStart(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	earlier := s.submit("earlier", 1000, declaredTime, declaredTime+second, mayOverrun)
+	expectEqual(t, "predicted duration at the submission", s.submit("job", 1000, declaredTime, hour, mayOverrun).Prediction.GetDuration(), 0)
+
+	s.execute(newExitCommand(earlier, &pb.ExitReport{WorkDone: 1000 * watt * trueTime}))
+	s.advance(second)
+
+	expectEqual(t, "predicted seconds", (ledger.GetExpectedDuration(s.tasks["job"])+500)/1000, trueTime/1000)
+	expectEqual(t, "planned duration", ledger.GetInitialDuration(s.tasks["job"]), declaredTime)
 }

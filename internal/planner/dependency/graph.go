@@ -174,7 +174,7 @@ func (g *Graph) observeProducer(id uint64, task *ledgerpb.Task) {
 	if node == nil {
 		return
 	}
-	if task != nil && node.neededBy < lifecycle.GetTargetFinish(task) {
+	if task != nil && node.neededBy < ledger.GetTargetFinish(task) {
 		g.expedites.Insert(id)
 	}
 	if node.isLive == (task != nil) {
@@ -287,7 +287,7 @@ func (g *Graph) listFailedDependencies(task *ledgerpb.Task) []string {
 
 // GetNeededBy returns the value for Task.NeededBy that the task's consumers imply.
 func (g *Graph) GetNeededBy(task *ledgerpb.Task) int64 {
-	if node := g.producers[task.Id]; node != nil && node.neededBy < lifecycle.GetTargetFinish(task) {
+	if node := g.producers[task.Id]; node != nil && node.neededBy < ledger.GetTargetFinish(task) {
 		return node.neededBy
 	}
 	return task.NeededBy
@@ -357,7 +357,8 @@ func (g *Graph) expediteTask(now int64, id uint64) {
 	}
 	neededBy := g.GetNeededBy(task)
 	if !ledger.IsBlocked(task) {
-		if neededBy != task.NeededBy {
+		// A first stage that awaits further consumers gets the time with its next decision.
+		if neededBy != task.NeededBy && !task.Decision.AwaitsConsumers {
 			g.decider.ExpediteTask(now, task, neededBy)
 		}
 		return
@@ -374,8 +375,13 @@ func (g *Graph) expediteTask(now int64, id uint64) {
 
 // computeProducerFinish returns when the producers of a blocked task should finish.
 func (g *Graph) computeProducerFinish(task *ledgerpb.Task) int64 {
-	spec := task.Spec
-	return max(1, min(spec.Deadline, cmp.Or(g.GetNeededBy(task), spec.Deadline))-ledger.GetExpectedDuration(task)*(100+handoffPercent)/100-handoffMargin)
+	spec, duration := task.Spec, ledger.GetInitialDuration(task)
+	// Only similar jobs justify less time than the task is planned for.
+	if task.Prediction.GetSimilarJobCount() > 0 {
+		duration = min(duration, ledger.EstimateLongRunTime(task))
+	}
+	duration = max(duration, ledger.GetExpectedDuration(task))
+	return max(1, min(spec.Deadline, cmp.Or(g.GetNeededBy(task), spec.Deadline))-duration*(100+handoffPercent)/100-handoffMargin)
 }
 
 func (g *Graph) queueRelaxations(blocked *ledgerpb.Task) {

@@ -1,6 +1,8 @@
 package lifecycle
 
 import (
+	"slices"
+
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -138,7 +140,7 @@ func listChanges(now int64, task *ledgerpb.Task) []*ledgerpb.DecisionChange {
 	if ledger.IsBorrowing(task) {
 		changes = append(changes, &ledgerpb.DecisionChange{Kind: umbrav1.ChangeKind_CHANGE_KIND_LEASED_POWER, Requested: spec.Power})
 	}
-	if initial := task.Prediction.GetInitialDuration(); initial != 0 && max(task.SubmittedAt, spec.EarliestStart)+spec.Duration > spec.Deadline {
+	if initial := task.Prediction.GetInitialDuration(); initial != 0 {
 		changes = append(changes, &ledgerpb.DecisionChange{Kind: umbrav1.ChangeKind_CHANGE_KIND_SHORTER_DURATION, Requested: spec.Duration, Granted: initial})
 	}
 	if hasLongerInterval(task) {
@@ -147,6 +149,13 @@ func listChanges(now int64, task *ledgerpb.Task) []*ledgerpb.DecisionChange {
 		})
 	}
 	return changes
+}
+
+// HasUnlistedChange reports whether the task's profile has a kind of change that its decision does not list.
+func HasUnlistedChange(now int64, task *ledgerpb.Task) bool {
+	return slices.ContainsFunc(listChanges(now, task), func(change *ledgerpb.DecisionChange) bool {
+		return !slices.ContainsFunc(task.Decision.GetChanges(), func(listed *ledgerpb.DecisionChange) bool { return listed.Kind == change.Kind })
+	})
 }
 
 // IsAwaitingApproval reports whether the task waits for an operator.

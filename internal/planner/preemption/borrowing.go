@@ -35,7 +35,7 @@ func NewLeaseDemand(now int64, task *ledgerpb.Task) timeline.Demand {
 	}
 }
 
-// ComputeSlack returns for how many milliseconds a started task could be suspended from now on, and still meet its deadline.
+// ComputeSlack returns for how many milliseconds a started task could be suspended from now on, and still keep its target lead.
 func ComputeSlack(now int64, task *ledgerpb.Task) int64 {
 	summary := ledger.SummarizeInstance(now, task)
 	return summary.ComputeSlack(now)
@@ -129,7 +129,8 @@ func (o *occupant) reviseBorrowedLease(now int64, old, task *ledgerpb.Task) bool
 		return true
 	}
 	lifecycle.ReplaceProfile(now, task, o.profile)
-	if o.powerClaim != (Claim{}) {
+	// A lease promises no window, so a decision that still describes it stands.
+	if o.powerClaim != (Claim{}) && (task.Decision != old.GetDecision() || LowersPresentPower(now, old, o.profile) || lifecycle.HasUnlistedChange(now, task)) {
 		task.Decision = old.GetDecision()
 		lifecycle.DecideTask(now, task, o.powerClaim.Report)
 	}

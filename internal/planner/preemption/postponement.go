@@ -16,7 +16,7 @@ import (
 func (c *Plan) postponeTasks(group []*candidateTask) {
 	c.relieveOvercommit(group, func(candidate *candidateTask) bool { return candidate.isRunning },
 		func(candidate *candidateTask) {
-			c.refitCandidate(candidate, c.host.ComputeFinishMargin(candidate.task))
+			c.refitCandidate(candidate, c.computeFinishMargin(candidate))
 		})
 	if len(c.Incoming) > 0 {
 		c.relieveOvercommit(group, func(candidate *candidateTask) bool {
@@ -27,6 +27,16 @@ func (c *Plan) postponeTasks(group []*candidateTask) {
 		return candidate.isRunning && candidate.canLoseProfile && !candidate.isRelocatable
 	},
 		func(candidate *candidateTask) { c.refitCandidate(candidate, 0) })
+}
+
+// computeFinishMargin returns how long before its deadline the profile of a postponed candidate ends.
+// The candidate gives up its target lead for a critical task, which would otherwise revoke windows and drop jobs.
+func (c *Plan) computeFinishMargin(candidate *candidateTask) int64 {
+	margin := c.host.ComputeFinishMargin(candidate.task)
+	if c.Rank == ledger.RankCritical {
+		return margin
+	}
+	return margin + ledger.GetTargetLead(candidate.task)
 }
 
 // newCandidateDemand returns the demand of a running candidate, which ends finishMargin before its deadline.
@@ -67,7 +77,7 @@ func (c *Plan) refitCandidate(candidate *candidateTask, finishMargin int64) {
 
 // interruptCandidate suspends a running candidate at the start of its first overcommit, for as long as it can make up after its end.
 func (c *Plan) interruptCandidate(candidate *candidateTask) {
-	demand := c.newCandidateDemand(candidate, c.host.ComputeFinishMargin(candidate.task))
+	demand := c.newCandidateDemand(candidate, c.computeFinishMargin(candidate))
 	demand.Start = getEnd(candidate.profile)
 	if demand.End-demand.Start < minInterruption {
 		return

@@ -12,8 +12,10 @@ import (
 
 // journal/usage-profiles.md compares these choices with others.
 const (
-	// A task is planned for the longest recent run, plus this share.
+	// A task is planned for the longest recent run, plus durationMarginPercent, plus sampleMarginPercent over the number of similar jobs.
+	// A few runs say little about the next, and the first to finish are the shortest; see journal/mission-at-full-size-goodput.md.
 	durationMarginPercent = 10
+	sampleMarginPercent   = 100
 	// A plan takes at most this share of the time to the deadline, so that the task can still wait or be suspended.
 	maxPlannedPercent = 80
 	// minInitialDuration is in milliseconds. A shorter plan would save little, and soon need an extension.
@@ -37,7 +39,18 @@ func PredictUsage(state *ledger.State, now int64, task *ledgerpb.Task) {
 	case needsFullReservation(task.Spec):
 		setInitialDuration(task, max(durations[0], availableTime-min(lifecycle.RejectionMargin, availableTime/10)))
 	default:
-		setInitialDuration(task, min(computeSafeDuration(durations), max(durations[0], timeline.MulDiv(availableTime, maxPlannedPercent, 100))))
+		setInitialDuration(task, min(computeSafeDuration(prediction, durations), max(durations[0], timeline.MulDiv(availableTime, maxPlannedPercent, 100))))
+	}
+}
+
+// RefreshPrediction gives task, a new record, the prediction of its tenant's present profiles, unless it has one from a full profile. Its plan stays.
+func RefreshPrediction(state *ledger.State, task *ledgerpb.Task) {
+	if task.Prediction.GetSimilarJobCount() == maxSampleCount {
+		return
+	}
+	if prediction, _ := readPrediction(state, task); prediction != nil {
+		prediction.InitialDuration = task.Prediction.GetInitialDuration()
+		task.Prediction = prediction
 	}
 }
 
@@ -51,8 +64,9 @@ func computeAvailableTime(now int64, task *ledgerpb.Task) int64 {
 }
 
 // computeSafeDuration returns a run time that the next job seldom exceeds. durations is in ascending order.
-func computeSafeDuration(durations []int64) int64 {
-	return max(minInitialDuration, timeline.MulDiv(durations[len(durations)-1], 100+durationMarginPercent, 100))
+func computeSafeDuration(prediction *ledgerpb.Prediction, durations []int64) int64 {
+	marginPercent := durationMarginPercent + sampleMarginPercent/max(1, int64(prediction.SimilarJobCount))
+	return max(minInitialDuration, timeline.MulDiv(durations[len(durations)-1], 100+marginPercent, 100))
 }
 
 // setInitialDuration plans task, a new record with a new prediction, for duration, unless it declares less.

@@ -15,10 +15,13 @@ const rejectionsBeforeTrial = 3
 
 // mayBeTrial reports whether only a declaration that no similar job has confirmed keeps the task from meeting its deadline.
 func mayBeTrial(now int64, task *ledgerpb.Task) bool {
-	spec, availableTime := task.Spec, computeAvailableTime(now, task)
-	// The elements of an array repeat one declaration, so a mistake in it must reject them all.
-	return hasUnknownDuration(spec) && !spec.DisablePrediction && spec.Array == nil && task.Prediction.GetSimilarJobCount() == 0 &&
-		minInitialDuration <= availableTime && availableTime < spec.Duration
+	availableTime := computeAvailableTime(now, task)
+	return allowsTrial(task.Spec) && task.Prediction.GetSimilarJobCount() == 0 && minInitialDuration <= availableTime && availableTime < task.Spec.Duration
+}
+
+// allowsTrial is false for the elements of an array. They repeat one declaration, so a mistake in it must reject them all.
+func allowsTrial(spec *ledgerpb.Spec) bool {
+	return hasUnknownDuration(spec) && !spec.DisablePrediction && spec.Array == nil
 }
 
 // planTrial makes task, the first record of a request, a trial if its tenant is due one.

@@ -1,0 +1,52 @@
+package planner
+
+import (
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
+)
+
+// A job meets its deadline by its exit, but its consumers on other cells get its result only at the next contact, which may be missed.
+// In a long backlog other tasks can fill a gap, so a stage that would be late for its consumers leaves it to them.
+
+// journal/mission-at-full-size-goodput.md measures these.
+const (
+	// A job may end in a gap that begins within gapExposurePercent of its expected run time.
+	gapExposurePercent = 150
+	// A stage avoids a gap only if at least 1/timelyCellDivisor of the cells that it may use would deliver its result in time.
+	timelyCellDivisor = 4
+)
+
+// avoidsGap reports whether the task leaves the cell to others, because of the gap that follows start. One with a device has too few others.
+func (p *Planner) avoidsGap(start int64, task *ledgerpb.Task, cell *cellEntry) bool {
+	if task.NeededBy == 0 || task.StartedAt != 0 || task.Cell == cell.name || task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL ||
+		task.Spec.Resources != nil || p.isBacklogShort() || !p.delaysResult(start, task, cell) {
+		return false
+	}
+	timelyCount, sampleCount := 0, 0
+	countCells := func(cells []*cellEntry) {
+		count := min(len(cells), probeCount)
+		for index := range count {
+			if other := cells[index*len(cells)/count]; other.isSchedulable && !p.delaysResult(start, task, other) {
+				timelyCount++
+			}
+		}
+		sampleCount += count
+	}
+	if selected := p.fleet.findSelection(task.Spec); selected != nil {
+		countCells(selected.members)
+	} else {
+		var buffer [4]*pool
+		for _, pool := range p.fleet.listPools(task.Spec, buffer[:0]) {
+			countCells(pool.members)
+		}
+	}
+	return timelyCellDivisor*timelyCount >= sampleCount
+}
+
+// delaysResult reports whether a job of the task that begins at start may end in the cell's next gap, and twice that gap would end after Task.NeededBy.
+func (p *Planner) delaysResult(start int64, task *ledgerpb.Task, cell *cellEntry) bool {
+	gapStart, gapEnd, hasGap := p.state.GetNextGap(cell.Record.Platform, start)
+	return hasGap && gapStart-start < timeline.MulDiv(ledger.GetExpectedDuration(task), gapExposurePercent, 100) && gapEnd-max(start, gapStart) > task.NeededBy-gapEnd
+}
