@@ -116,7 +116,7 @@ func TestFleetWorkload(t *testing.T) {
 		"snapshots installed", "tasks: STATUS_SUCCEEDED", "tasks: STATUS_FORWARDED", "decisions: OUTCOME_DEFERRED", "decisions: OUTCOME_NEEDS_APPROVAL",
 		"dependencies met", "tasks rejected for a dependency", "tasks requeued", "delayed attempts", "starts after an approval",
 		"slot moves completed", "pointers imported", "stale routes refused", "transactions watched", "watches on lagging replicas", "flood submissions refused",
-		"fault: slow ground link", "fault: crosslink gap", "neighbors vouched for", "tasks kept on resumption", "handoffs adopted", "resumptions adopted", "stages committed behind their producers")
+		"fault: slow ground link", "fault: crosslink gap", "neighbors vouched for", "tasks kept on resumption", "handoffs adopted", "resumptions adopted")
 }
 
 func TestEvictionWorkload(t *testing.T) {
@@ -143,7 +143,7 @@ func TestContentionWorkload(t *testing.T) {
 
 func TestRestoreWorkload(t *testing.T) {
 	requireCoverage(t, runSeeds(t, WorkloadRestores, 60), "restores finished", "versions adopted by a restore", "restored outcomes checked", "restored attempts checked",
-		"stages started on board", "cell disks rolled back")
+		"stages started on board", "stages committed behind their producers", "cell disks rolled back")
 }
 
 func TestSaveWorkload(t *testing.T) {
