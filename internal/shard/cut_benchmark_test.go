@@ -197,20 +197,48 @@ func BenchmarkCutOfLongJobs(b *testing.B) {
 				totals := map[string]float64{}
 				for b.Loop() {
 					f := newFullFleet(b, platformCount, stateBytes)
-					cut, before := f.makePublishCommand(scenario.EclipsePowerFactor), f.computeTotals()
-					addTimes := func(replica *fixture, label string, run func()) {
-						serialTime, workerTime := replica.measureCoreTime(label, run)
-						totals[label+"-s/cut"] += serialTime.Seconds()
-						totals[label+"-worker-s/cut"] += workerTime.Seconds()
-					}
-					addTimes(f.fixture, "leader", func() { f.executeCommands(cut) })
-					addTimes(f.follower, "follower", f.follower.step)
-					totals["records/cut"] += f.computeTotals().revisionCount - before.revisionCount
+					f.measureCut(f.makePublishCommand(scenario.EclipsePowerFactor), totals)
 				}
-				for unit, total := range totals {
-					b.ReportMetric(total/float64(b.N), unit)
-				}
+				reportMeans(b, totals)
 			})
 		}
+	}
+}
+
+// BenchmarkStepOfARamp is BenchmarkCutOfLongJobs for each second of a ramp of 35% in 90 s, on 1,600 cells.
+func BenchmarkStepOfARamp(b *testing.B) {
+	go gctune.Tune(b.Context())
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	f, totals, powerFactor := newFullFleet(b, 100, 0), map[string]float64{}, 1.0
+	for b.Loop() {
+		powerFactor -= (1 - scenario.EclipsePowerFactor) / 90
+		f.measureCut(f.makePublishCommand(powerFactor), totals)
+		f.runUntil(f.log.now + 1_000)
+		f.follower.step()
+	}
+	reportMeans(b, totals)
+}
+
+// measureCut commits cut on the leader and the follower, and adds their costs to totals.
+func (f *fullFleet) measureCut(cut *ledgerpb.Command, totals map[string]float64) {
+	revisionCount := f.computeTotals().revisionCount
+	addCosts := func(replica *fixture, label string, run func()) {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		serialTime, workerTime := replica.measureCoreTime(label, run)
+		runtime.ReadMemStats(&after)
+		totals[label+"-s/cut"] += serialTime.Seconds()
+		totals[label+"-worker-s/cut"] += workerTime.Seconds()
+		totals[label+"-MB/cut"] += float64(after.TotalAlloc-before.TotalAlloc) / 1e6
+	}
+	addCosts(f.fixture, "leader", func() { f.executeCommands(cut) })
+	addCosts(f.follower, "follower", f.follower.step)
+	totals["records/cut"] += f.computeTotals().revisionCount - revisionCount
+}
+
+func reportMeans(b *testing.B, totals map[string]float64) {
+	for unit, total := range totals {
+		b.ReportMetric(total/float64(b.N), unit)
 	}
 }
