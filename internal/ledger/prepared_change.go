@@ -23,8 +23,8 @@ type PreparedChange struct {
 	// cell is nil in an empty value. The counts are those of the state for which it was prepared.
 	cell                            *Cell
 	changeCount, storageChangeCount uint64
-	// decodedTasks has the present records of some tasks of cell, in order of id.
-	decodedTasks []*ledgerpb.Task
+	// decoded has some tasks of cell, in order of id.
+	decoded decodedTasks
 
 	// tasks is empty unless the fields below hold. fingerprints has those of the cell's new record and then of each new task.
 	tasks        []Replacement[ledgerpb.Task]
@@ -47,9 +47,9 @@ func computeFingerprint[R any](record *R) uint64 {
 
 // Clear empties p, and releases its records.
 func (p *PreparedChange) Clear() {
-	clear(p.decodedTasks)
+	p.decoded.truncate(0)
 	clear(p.tasks)
-	p.cell, p.decodedTasks, p.tasks = nil, p.decodedTasks[:0], p.tasks[:0]
+	p.cell, p.tasks = nil, p.tasks[:0]
 }
 
 func (s *State) beginPreparation(cell *Cell, prepared *PreparedChange) {
@@ -58,10 +58,11 @@ func (s *State) beginPreparation(cell *Cell, prepared *PreparedChange) {
 }
 
 // DecodeCellTasks empties prepared, and fills it with the tasks of cell, which it also returns. It only reads the state.
+// Those that the transaction does not revise are valid only until PrepareCut.
 func (s *State) DecodeCellTasks(cell *Cell, prepared *PreparedChange) []*ledgerpb.Task {
 	s.beginPreparation(cell, prepared)
-	prepared.decodedTasks = s.tasks.appendPeeked(prepared.decodedTasks, cell.taskIDs)
-	return prepared.decodedTasks
+	s.tasks.decodeTasks(&prepared.decoded, cell.taskIDs)
+	return prepared.decoded.tasks
 }
 
 // prepareTransaction empties prepared, and fills it for transaction if that is a cut. It only reads the state.
@@ -81,23 +82,31 @@ func (s *State) prepareTransaction(transaction *ledgerpb.Transaction, prepared *
 		}
 	}
 	s.beginPreparation(cell, prepared)
-	prepared.decodedTasks = s.tasks.appendPeeked(prepared.decodedTasks, ids)
+	s.tasks.decodeTasks(&prepared.decoded, ids)
 	s.PrepareCut(transaction.Cells[0], transaction.Tasks, prepared)
 }
 
 // PrepareCut completes prepared, which DecodeCellTasks has filled, for a transaction with record and tasks. It only reads the state.
 func (s *State) PrepareCut(record *ledgerpb.Cell, tasks []*ledgerpb.Task, prepared *PreparedChange) {
+	// The reconciliation of a cell with revocable instances reads the other tasks too.
+	if !prepared.cell.HasRevocableInstances() {
+		revisedIDs := make(IDSet, 0, 2*PrefetchCount)
+		for _, task := range tasks {
+			revisedIDs.Add(task.Id)
+		}
+		prepared.decoded.recycleExcept(revisedIDs)
+	}
 	if len(tasks) < minPreparedTasks || record.Deleted {
 		return
 	}
 	for _, task := range tasks {
 		// Only for a task of the cell does its changeCount show a later revision.
-		index, isOnCell := slices.BinarySearchFunc(prepared.decodedTasks, task.Id, func(old *ledgerpb.Task, id uint64) int { return cmp.Compare(old.Id, id) })
+		index, isOnCell := slices.BinarySearchFunc(prepared.decoded.tasks, task.Id, func(old *ledgerpb.Task, id uint64) int { return cmp.Compare(old.Id, id) })
 		if !isOnCell || task.Spec == nil {
 			prepared.tasks = slices.Delete(prepared.tasks, 0, len(prepared.tasks))
 			return
 		}
-		prepared.tasks = append(prepared.tasks, pairTask(prepared.decodedTasks[index], task))
+		prepared.tasks = append(prepared.tasks, pairTask(prepared.decoded.tasks[index], task))
 	}
 	prepared.fingerprints = append(prepared.fingerprints[:0], computeFingerprint(record))
 	for _, task := range prepared.tasks {
@@ -145,7 +154,7 @@ func (s *State) RunWithPrepared(prepared *PreparedChange, run func()) {
 		return
 	}
 	s.prepared = prepared
-	s.tasks.runWithDecoded(prepared.decodedTasks, run)
+	s.tasks.runWithDecoded(prepared.decoded.tasks, run)
 	s.prepared = nil
 }
 

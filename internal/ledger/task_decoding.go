@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/kobalt-orbital/umbra/internal/base/hashindex"
 	"github.com/kobalt-orbital/umbra/internal/base/prefetch"
@@ -20,15 +21,52 @@ func (t *taskTable) prefetchEncodings(ids []uint64) {
 	}
 }
 
-// appendPeeked appends the result of peek for each of ids, which are live. Their cache misses overlap.
-func (t *taskTable) appendPeeked(tasks []*ledgerpb.Task, ids []uint64) []*ledgerpb.Task {
+// sparePartsPool holds the storage of decoded tasks that only a plan has read. A step of a ramp decodes a whole cell to revise one task.
+var sparePartsPool = sync.Pool{New: func() any { return new(taskParts) }}
+
+// decodedTasks is a list of present records of live tasks.
+type decodedTasks struct {
+	tasks []*ledgerpb.Task
+	// parts is parallel to tasks, and nil for a record that the table's cache had.
+	parts []*taskParts
+}
+
+// decodeTasks appends the result of peek for each of ids, which are live, to decoded. Their cache misses overlap.
+func (t *taskTable) decodeTasks(decoded *decodedTasks, ids []uint64) {
 	for chunk := range slices.Chunk(ids, PrefetchCount) {
 		t.prefetchEncodings(chunk)
 		for _, id := range chunk {
-			tasks = append(tasks, t.peek(id))
+			entry := t.findEntry(id)
+			task, parts := entry.decoded, (*taskParts)(nil)
+			if task == nil {
+				parts = sparePartsPool.Get().(*taskParts)
+				task = parts.decodeLiveTask(entry.encoded)
+			}
+			decoded.tasks, decoded.parts = append(decoded.tasks, task), append(decoded.parts, parts)
 		}
 	}
-	return tasks
+}
+
+// recycleExcept removes the tasks whose id is not in keptIDs, and reuses their storage. Nothing may refer to them any more.
+func (d *decodedTasks) recycleExcept(keptIDs IDSet) {
+	keptCount := 0
+	for index, parts := range d.parts {
+		if keptIDs.Contains(d.tasks[index].Id) {
+			d.tasks[keptCount], d.parts[keptCount] = d.tasks[index], parts
+			keptCount++
+		} else if parts != nil {
+			labels := parts.spec.Labels
+			clear(labels)
+			*parts = taskParts{}
+			parts.spec.Labels = labels
+			sparePartsPool.Put(parts)
+		}
+	}
+	d.truncate(keptCount)
+}
+
+func (d *decodedTasks) truncate(count int) {
+	d.tasks, d.parts = slices.Delete(d.tasks, count, len(d.tasks)), slices.Delete(d.parts, count, len(d.parts))
 }
 
 // runWithDecoded calls run while the cache holds tasks, which are the present records of live tasks, so that run decodes none of them again.
