@@ -3,7 +3,7 @@ package hardware
 import (
 	"slices"
 
-	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 )
@@ -18,8 +18,13 @@ func OmitRepeatedForecasts(cells []*umbrav1.CellTelemetry) []*umbrav1.CellTeleme
 	shortened := slices.Clone(cells)
 	for index := 1; index < len(cells); index++ {
 		if forecast := cells[index].Forecast; len(forecast) > 0 && slices.EqualFunc(forecast, cells[index-1].Forecast, isEqual) {
-			shortened[index] = proto.CloneOf(cells[index])
-			shortened[index].Forecast, shortened[index].RepeatsForecast = nil, true
+			copied := &umbrav1.CellTelemetry{}
+			// A deep copy would take longer than sending the forecast.
+			cells[index].ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+				copied.ProtoReflect().Set(field, value)
+				return true
+			})
+			copied.Forecast, copied.RepeatsForecast, shortened[index] = nil, true, copied
 		}
 	}
 	return shortened

@@ -18,11 +18,12 @@ import (
 )
 
 const (
-	maxPublicationCells     = 128
-	maxPublicationsInFlight = 64
-	// minPublicationsInFlight is the least share of one platform's publisher.
-	minPublicationsInFlight = 4
-	maxForecastSteps        = 256
+	maxPublicationCells = 128
+	// A request waits for the slowest of its shards. Unless every cell can be in flight, and several times in a ramp,
+	// one slow shard takes every request, and the others get no limits meanwhile.
+	publicationsInFlightPerCell = 4
+	minPublicationsInFlight     = 64
+	maxForecastSteps            = 256
 	// publishTimeout lets a publication be resent within 5 s of a quorum's return.
 	// A shorter one abandons slow commits, and the client leaves a silent server by itself.
 	publishTimeout    = 4 * time.Second
@@ -77,7 +78,8 @@ func (s *Simulator) queuePublication(cellIndex int, changeTime time.Time) {
 func (s *Simulator) runPublishers(ctx context.Context) {
 	var group sync.WaitGroup
 	warnings := rate.Sometimes{Interval: 10 * time.Second}
-	for index := range max(maxPublicationsInFlight, len(s.publishers)*minPublicationsInFlight) {
+	requestCount := (len(s.cells)/len(s.publishers) + maxPublicationCells - 1) / maxPublicationCells
+	for index := range max(minPublicationsInFlight, len(s.publishers)*requestCount*publicationsInFlightPerCell) {
 		p := &s.publishers[index%len(s.publishers)]
 		group.Go(func() {
 			for {
@@ -97,8 +99,8 @@ func (s *Simulator) runPublishers(ctx context.Context) {
 
 // sendPublication makes one attempt. The request first crosses route, unless that is nil.
 func (s *Simulator) sendPublication(ctx context.Context, route *link.Route, request *umbrav1.PublishTelemetryRequest) error {
+	request.Cells = hardware.OmitRepeatedForecasts(request.Cells)
 	if route != nil {
-		request.Cells = hardware.OmitRepeatedForecasts(request.Cells)
 		if err := route.Outbound.TransmitOnContact(ctx, proto.Size(request)); err != nil {
 			return err
 		}
@@ -137,7 +139,15 @@ func (s *Simulator) takePublication(p *publisher) publication {
 		if forecasts[i] != nil {
 			forecast = fitForecast(delayRises(forecasts[i]))
 		}
-		taken.request.Cells = append(taken.request.Cells, s.newTelemetry(cellIndex, &cells[i], taken.startTime, forecast))
+		var telemetry *umbrav1.CellTelemetry
+		if cell := &cells[i]; forecasts[i] == nil && cell.limits == cells[i-1].limits && cell.thermal.derateStepCount == cells[i-1].thermal.derateStepCount {
+			previous := taken.request.Cells[i-1]
+			telemetry = s.newTelemetry(cellIndex, cell, taken.startTime, forecast[:1])
+			telemetry.Forecast, telemetry.RatedPowerWatts, telemetry.RatedHeatWatts = previous.Forecast, previous.RatedPowerWatts, previous.RatedHeatWatts
+		} else {
+			telemetry = s.newTelemetry(cellIndex, cell, taken.startTime, forecast)
+		}
+		taken.request.Cells = append(taken.request.Cells, telemetry)
 		taken.changeTimes = append(taken.changeTimes, cells[i].changeTime)
 	}
 	return taken

@@ -2,10 +2,14 @@ package simulator
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/google/go-cmp/cmp"
+	"google.golang.org/grpc"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
@@ -89,4 +93,30 @@ func TestForecastKeepsTheSensedLimitUntilItsFirstRise(t *testing.T) {
 	if steps := telemetry.Forecast; telemetry.HeatLimitWatts != 1 || steps[0].HeatLimitWatts != 1 || steps[1].HeatLimitWatts != 1.5 {
 		t.Errorf("telemetry = %v, expected the heat limits 1, 1 and 1.5 W", telemetry)
 	}
+}
+
+// stalledTelemetry answers no request, and counts their cells.
+type stalledTelemetry struct{ cellCount atomic.Int64 }
+
+func (s *stalledTelemetry) PublishTelemetry(ctx context.Context, request *umbrav1.PublishTelemetryRequest, _ ...grpc.CallOption) (*umbrav1.PublishTelemetryResponse, error) {
+	s.cellCount.Add(int64(len(request.Cells)))
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestUnansweredPublicationsDelayNoOtherCell(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		telemetry := &stalledTelemetry{}
+		s, err := New(Config{Fleet: scenario.NewFleet(1_000, 16), DataDirectory: t.TempDir(), Telemetry: telemetry})
+		require.NoError(t, err)
+		ctx, cancel := context.WithCancel(t.Context())
+		var publishers sync.WaitGroup
+		publishers.Go(func() { s.runPublishers(ctx) })
+		synctest.Wait()
+		if cellCount := telemetry.cellCount.Load(); cellCount != int64(len(s.cells)) {
+			t.Errorf("%d of %d cells were sent before the first answer", cellCount, len(s.cells))
+		}
+		cancel()
+		publishers.Wait()
+	})
 }

@@ -43,7 +43,10 @@ func (f *fakeTelemetry) PublishTelemetry(_ context.Context, request *umbrav1.Pub
 		f.refusalCount++
 		return nil, status.Error(codes.Unavailable, "no quorum")
 	}
-	for _, cell := range request.Cells {
+	for index, cell := range request.Cells {
+		if cell.RepeatsForecast {
+			cell.Forecast = request.Cells[index-1].Forecast
+		}
 		last := f.requests[cell.Cell]
 		if request.Incarnation > last.GetIncarnation() || request.Incarnation == last.GetIncarnation() && request.Sequence > last.GetSequence() {
 			f.cells[cell.Cell], f.requests[cell.Cell] = cell, request

@@ -202,7 +202,12 @@ func ToPublications(request *umbrav1.PublishTelemetryRequest) ([]*ledgerpb.Publi
 		} else if repeatedStepCount += len(forecast); repeatedStepCount > maxRepeatedSteps {
 			c.Fail("repeats_forecast", "takes the request beyond %d repeated steps", maxRepeatedSteps)
 		}
-		publication := c.convertPublication(cell, forecast)
+		publication := c.convertPublication(cell)
+		if c.err == nil && cell.RepeatsForecast && cell.PowerLimitWatts == cells[index-1].PowerLimitWatts && cell.HeatLimitWatts == cells[index-1].HeatLimitWatts {
+			publication.Forecast = publications[index-1].Forecast
+		} else {
+			publication.Forecast = c.convertForecast(publication.Telemetry, forecast)
+		}
 		if seen[cell.Cell] {
 			c.Fail("cell", "%q appears twice", cell.Cell)
 		}
@@ -217,7 +222,7 @@ func ToPublications(request *umbrav1.PublishTelemetryRequest) ([]*ledgerpb.Publi
 	return publications, nil
 }
 
-func (c *Checker) convertPublication(cell *umbrav1.CellTelemetry, forecast []*umbrav1.ForecastStep) *ledgerpb.Publication {
+func (c *Checker) convertPublication(cell *umbrav1.CellTelemetry) *ledgerpb.Publication {
 	c.CheckName("cell", cell.Cell)
 	c.CheckName("platform", cell.Platform)
 	telemetry := &ledgerpb.Telemetry{
@@ -232,7 +237,7 @@ func (c *Checker) convertPublication(cell *umbrav1.CellTelemetry, forecast []*um
 		Degraded:                cell.Degraded,
 		InEclipse:               cell.InEclipse,
 	}
-	return &ledgerpb.Publication{Cell: cell.Cell, Platform: cell.Platform, Telemetry: telemetry, Forecast: c.convertForecast(telemetry, forecast)}
+	return &ledgerpb.Publication{Cell: cell.Cell, Platform: cell.Platform, Telemetry: telemetry}
 }
 
 func describeEngine(engine *ledgerpb.Engine) string {

@@ -33,7 +33,7 @@ func TestEachMillisecondOfAForecastHasItsLowestPublishedLimit(t *testing.T) {
 
 		var checker Checker
 		var actual [millisecondCount][2]int64
-		steps := append([]*ledgerpb.LimitStep{{Power: 2000, Heat: 2000}}, checker.convertPublication(published, published.Forecast).Forecast...)
+		steps := append([]*ledgerpb.LimitStep{{Power: 2000, Heat: 2000}}, checker.convertForecast(checker.convertPublication(published).Telemetry, published.Forecast)...)
 		for _, step := range steps {
 			for millisecond := step.Start; millisecond < millisecondCount; millisecond++ {
 				actual[millisecond] = [2]int64{step.Power, step.Heat}
