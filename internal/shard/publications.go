@@ -17,9 +17,12 @@ const (
 	publicationWeight   = 4
 	minPublicationSlice = 4 * time.Millisecond
 	maxPublicationSlice = 40 * time.Millisecond
-	// The cells of a batch are planned concurrently, and then committed in order. It ends at either bound.
-	maxPreparedCuts  = 64
-	maxPreparedTasks = 4096
+	// The cells of a batch are planned concurrently, and then committed in order. It takes the queue over preparedCutsDivisor,
+	// within these bounds, and ends early at preparedTasksPerCut times as many tasks. A large batch waits less for the
+	// slowest goroutine, and a small one reaches the log sooner.
+	minPreparedCuts, maxPreparedCuts = 64, 256
+	preparedCutsDivisor              = 4
+	preparedTasksPerCut              = 64
 	// maxCutLead is how long reports and the planner's own work may wait for publications, in milliseconds.
 	maxCutLead = 300
 	// maxLagDelay is the same for classLag. Until then, the others get a turn only after each cutTurnInterval.
@@ -67,7 +70,8 @@ func (c *Core) runPublications() time.Duration {
 	}
 	turnStart, sliceEnd := clock, clock.Add(timeSlice)
 	for count := 0; count < maxTurnCommands && c.canRunPublications() && clock.Before(sliceEnd); {
-		count += c.runPublicationBatch(c.convertToLedgerTime(clock))
+		batchSize := min(max(len(c.publications.byKey)/preparedCutsDivisor, minPreparedCuts), maxPreparedCuts, maxTurnCommands-count)
+		count += c.runPublicationBatch(c.convertToLedgerTime(clock), batchSize)
 		clock = c.log.Now()
 	}
 	c.publicationTurnEnd = clock
@@ -78,11 +82,11 @@ func (c *Core) canRunPublications() bool {
 	return !c.publications.isEmpty() && c.hasCapacity(classControl)
 }
 
-// runPublicationBatch plans and commits the publications that are due first, and returns their number.
+// runPublicationBatch plans and commits up to batchSize publications that are due first, and returns their number.
 // Every cut is planned against the state before the batch, so no decision depends on the number of goroutines.
-func (c *Core) runPublicationBatch(now int64) int {
-	entries, cutIndexes := make([]*queuedPublication, 0, maxPreparedCuts), make([]int, 0, maxPreparedCuts)
-	for taskCount := 0; len(entries) < maxPreparedCuts && taskCount < maxPreparedTasks && !c.publications.isEmpty(); {
+func (c *Core) runPublicationBatch(now int64, batchSize int) int {
+	entries, cutIndexes := make([]*queuedPublication, 0, batchSize), make([]int, 0, batchSize)
+	for taskCount := 0; len(entries) < batchSize && taskCount < batchSize*preparedTasksPerCut && !c.publications.isEmpty(); {
 		entry := c.publications.pop()
 		if cell := c.state.Cell(entry.key.cell); entry.mayShed && cell != nil {
 			cutIndexes, taskCount = append(cutIndexes, len(entries)), taskCount+cell.TaskCount()

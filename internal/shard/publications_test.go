@@ -218,8 +218,8 @@ func TestSubmissionsShareTheLoopOnlyAtTheStartOfACut(t *testing.T) {
 	}
 	chunkSize := limitsByClass[classTenant].chunkSize
 
-	if count := countSubmissionsOfStep(); count < maxPreparedCuts/tenantShareDivisor {
-		t.Errorf("%d submissions followed the first cells, expected at least %d", count, maxPreparedCuts/tenantShareDivisor)
+	if count := countSubmissionsOfStep(); count < minPreparedCuts/tenantShareDivisor {
+		t.Errorf("%d submissions followed the first cells, expected at least %d", count, minPreparedCuts/tenantShareDivisor)
 	}
 	f.cutStartTime -= maxSharedCutAge
 	if count := countSubmissionsOfStep(); count != chunkSize || f.publications.isEmpty() {
