@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
@@ -142,4 +144,35 @@ func TestPreparedOvercommitIsRefused(t *testing.T) {
 		t.Errorf("error = %v, expected %v", err, ErrOvercommitted)
 	}
 	f.expectDerivedState(t)
+}
+
+func TestPreparationReusesOnlyTheStorageOfUnrevisedTasks(t *testing.T) {
+	f := newFixture(t)
+	expected := map[uint64]*pb.Task{}
+	for _, key := range []string{"a", "b", "c"} {
+		require.NoError(t, f.commit(func() {
+			task := f.addJob(cutCellName, startTime, 2000, 1)
+			task.Spec.Labels, expected[task.Id] = map[string]string{key: key}, task
+		}))
+	}
+	f.SetFollower(true) // It holds its tasks only encoded.
+	for _, task := range expected {
+		f.Compact([]EncodedTask{encodeTask(task)})
+	}
+
+	var actual []*pb.Task
+	prepared := &PreparedChange{}
+	for index := range len(expected) {
+		revised := f.DecodeCellTasks(f.Cell(cutCellName), prepared)[index]
+		f.PrepareCut(f.Cell(cutCellName).Record, []*pb.Task{revised}, prepared)
+		if actual = append(actual, revised); len(prepared.decoded.tasks) != 1 || prepared.decoded.parts[0] == nil {
+			t.Fatalf("the preparation keeps %d tasks, expected only a decoded copy of the revised one", len(prepared.decoded.tasks))
+		}
+	}
+
+	for _, task := range actual {
+		if !proto.Equal(task, expected[task.Id]) {
+			t.Errorf("revised task = %v after later preparations, expected %v", task, expected[task.Id])
+		}
+	}
 }

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"slices"
-	"sync"
 
 	"github.com/kobalt-orbital/umbra/internal/base/hashindex"
 	"github.com/kobalt-orbital/umbra/internal/base/prefetch"
@@ -21,14 +20,28 @@ func (t *taskTable) prefetchEncodings(ids []uint64) {
 	}
 }
 
-// sparePartsPool holds the storage of decoded tasks that only a plan has read. A step of a ramp decodes a whole cell to revise one task.
-var sparePartsPool = sync.Pool{New: func() any { return new(taskParts) }}
-
 // decodedTasks is a list of present records of live tasks.
 type decodedTasks struct {
 	tasks []*ledgerpb.Task
 	// parts is parallel to tasks, and nil for a record that the table's cache had.
 	parts []*taskParts
+	// spareParts held tasks that only a plan has read. A step of a ramp decodes a whole cell to revise one task.
+	spareParts []*taskParts
+}
+
+// takeParts returns parts that are zero, except for an empty map of labels.
+func (d *decodedTasks) takeParts() *taskParts {
+	last := len(d.spareParts) - 1
+	if last < 0 {
+		return &taskParts{}
+	}
+	parts := d.spareParts[last]
+	d.spareParts = slices.Delete(d.spareParts, last, last+1)
+	labels := parts.spec.Labels
+	clear(labels)
+	*parts = taskParts{}
+	parts.spec.Labels = labels
+	return parts
 }
 
 // decodeTasks appends the result of peek for each of ids, which are live, to decoded. Their cache misses overlap.
@@ -39,7 +52,7 @@ func (t *taskTable) decodeTasks(decoded *decodedTasks, ids []uint64) {
 			entry := t.findEntry(id)
 			task, parts := entry.decoded, (*taskParts)(nil)
 			if task == nil {
-				parts = sparePartsPool.Get().(*taskParts)
+				parts = decoded.takeParts()
 				task = parts.decodeLiveTask(entry.encoded)
 			}
 			decoded.tasks, decoded.parts = append(decoded.tasks, task), append(decoded.parts, parts)
@@ -55,11 +68,7 @@ func (d *decodedTasks) recycleExcept(keptIDs IDSet) {
 			d.tasks[keptCount], d.parts[keptCount] = d.tasks[index], parts
 			keptCount++
 		} else if parts != nil {
-			labels := parts.spec.Labels
-			clear(labels)
-			*parts = taskParts{}
-			parts.spec.Labels = labels
-			sparePartsPool.Put(parts)
+			d.spareParts = append(d.spareParts, parts)
 		}
 	}
 	d.truncate(keptCount)
