@@ -57,6 +57,7 @@ that the code had when they were written. Packages are below `internal/`, except
 | Transactions replace immutable records | [ledger-records](ledger-records.md) | `ledger` | Current |
 | Only a cell's newest publication is planned | [publication-queue](publication-queue.md) | `shard` | Current |
 | A cut is prepared on all cores, and still revises each job | [prepared-cut](prepared-cut.md) | `ledger` | Current |
+| Committing only the limit would not keep the promises any longer | [limit-only-cut](limit-only-cut.md) | `ledger` | Current |
 | 6,400 cells with jobs of hours on one shard | [scale-10x](scale-10x.md) | `shard` | Current |
 | Half an hour of cuts and crashes | [long-fault-run](long-fault-run.md) | `shard` | Current |
 | Doubtful telemetry only lowers limits | [doubtful-telemetry](doubtful-telemetry.md) | `planner` | Current |

@@ -58,3 +58,11 @@ The servers were half idle on average while queues overflowed, as expected if ea
 
 A cut [revises every job that it sheds](scale-10x.md), so its cost grows with the jobs. Reaching the target needs the other design, in which only the limit is committed, and which was not built.
 Until then a fleet of this size needs smaller shards, on servers with cores of their own. How small was not measured.
+
+## The second run
+
+### The question
+
+Two causes of the first result have since been found on one machine, and both were in the simulator: [its meter](bug-meter-outlasts-lease.md), and [its 64 publications in flight](limit-only-cut.md#the-publisher), each of which waited for the slowest of 8 shards.
+Neither shows with one shard on one host. **With both fixed, does every promise hold on the same 26 machines in a cut, in a ramp at 40,000 requests/s, and when a server is lost during that ramp? Does the cut take 2 s?**
+A smaller cluster cannot answer it, for the reasons above.
