@@ -45,6 +45,10 @@ type Cell struct {
 	jobSamples []jobSample
 	// evictedCount and endedCount are the parts of JobCount for which IsEvicted and HasJobExited hold.
 	evictedCount, endedCount int
+	// collectingCount counts the tasks for which IsCollecting holds.
+	collectingCount int
+	// deviceTaskIDs holds the started tasks that request devices.
+	deviceTaskIDs IDSet
 	// storageTaskIDs holds the tasks that list the cell in StorageCells.
 	storageTaskIDs IDSet
 	objectIDs      IDSet
@@ -65,6 +69,9 @@ func (c *Cell) GetChangeCount() uint64 { return c.changeCount }
 
 // TaskCount returns the number of tasks that Tasks yields.
 func (c *Cell) TaskCount() int { return len(c.taskIDs) }
+
+// HasCollectingTasks reports whether IsCollecting holds for one of Tasks.
+func (c *Cell) HasCollectingTasks() bool { return c.collectingCount > 0 }
 
 // Objects yields, in order of id, the objects of which this cell is a replica.
 func (c *Cell) Objects() iter.Seq[*ledgerpb.Object] { return readRecords(c.objectIDs, c.state.Object) }
@@ -245,6 +252,14 @@ func (c *Cell) countTotals(task *ledgerpb.Task, sign int64) {
 	c.leases.countTask(task, c.Name, sign)
 	if task.Cell == c.Name {
 		c.JobCount += int(sign)
+	}
+	if IsCollecting(task) {
+		c.collectingCount += int(sign)
+	}
+	if task.Spec.Resources != nil && sign > 0 {
+		c.deviceTaskIDs.Add(task.Id)
+	} else if task.Spec.Resources != nil {
+		c.deviceTaskIDs.Remove(task.Id)
 	}
 	if HasJobExited(task) {
 		c.endedCount += int(sign)

@@ -59,7 +59,7 @@ func NewDeviceTable(cell *Cell, isCounted func(*ledgerpb.Task) bool) DeviceTable
 	if cell.ReservedDevices == 0 {
 		return table
 	}
-	for task := range cell.Tasks() {
+	for task := range readRecords(cell.deviceTaskIDs, cell.state.Task) {
 		if mask := GetDeviceMask(task, cell.Name); mask != 0 && isCounted(task) {
 			table.AddTask(task, mask)
 		}

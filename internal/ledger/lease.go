@@ -40,13 +40,18 @@ func IsRevocable(task *ledgerpb.Task) bool {
 	return task.Lease != nil && IsStarted(task) && !IsEvicted(task) || HasScheduledEviction(task)
 }
 
+// HasSuspendableLease reports whether the task, a revocable instance, has a lease that may end without notice, and no scheduled eviction.
+func HasSuspendableLease(task *ledgerpb.Task) bool {
+	return task.Lease != nil && !HasScheduledEviction(task) && !task.Spec.ForbidSuspension && !SavesOnStopSignal(task)
+}
+
 // HasStableLease reports whether the task, a revocable instance, keeps its lease and its footprint unchanged for as long as they fit its cell.
-// It has no eviction to cancel, needs no notice of an end, and has a profile that its quota allows and, if it borrows, that covers its work.
+// That is a suspendable lease that its quota allows and, if it is borrowed, that covers the job's work.
 func HasStableLease(task *ledgerpb.Task) bool {
-	lease := task.Lease
-	if lease == nil || HasScheduledEviction(task) || task.Spec.ForbidSuspension || SavesOnStopSignal(task) {
+	if !HasSuspendableLease(task) {
 		return false
 	}
+	lease := task.Lease
 	if count := len(lease.Segments); count > 0 && lease.Segments[count-1].End > lease.ExpiresAt {
 		return false
 	}

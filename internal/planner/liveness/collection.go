@@ -237,7 +237,7 @@ func (m *Monitor) RecordMissingResult(now int64, cellName string, report *ledger
 
 // ReviewCollections requeues the tasks that await a result from cell in vain, or for which shouldRestart holds.
 func (m *Monitor) ReviewCollections(now int64, cell *ledger.Cell) {
-	if cell.Record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED || m.isResponsive(now, cell) && !ledger.HasDiskFault(cell.Record) {
+	if !cell.HasCollectingTasks() || cell.Record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED || m.isResponsive(now, cell) && !ledger.HasDiskFault(cell.Record) {
 		return
 	}
 	for task := range m.state.RereadTasks(cell.StartedTasks) {

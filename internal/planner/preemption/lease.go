@@ -125,11 +125,14 @@ func (r *reconciliation) listTurns() []*occupant {
 	return r.turns
 }
 
-// mayKeepLease reports whether the occupant keeps its record, provided that its profile fits.
+// mayKeepLease reports whether the occupant keeps its record, provided that its profile fits. One whose record was not read is stable.
 func (r *reconciliation) mayKeepLease(o *occupant) bool {
-	isStable := !r.mayChangeFootprints || o.releaseAt == timeline.Forever && ledger.HasStableLease(o.task)
-	// The lease of an overrun in the transaction is only a request.
-	return isStable && (o.isBorrowing || !r.revisedIDs.Contains(o.id)) && !r.isExhaustive
+	return o.task == nil || o.releaseAt == timeline.Forever && r.isUnchangedIfFitting(o.task) && !r.isExhaustive
+}
+
+// isUnchangedIfFitting reports whether the lease of task, an occupant, is stable. That of an overrun in the transaction is only a request.
+func (r *reconciliation) isUnchangedIfFitting(task *ledgerpb.Task) bool {
+	return ledger.HasStableLease(task) && (ledger.IsBorrowing(task) || !r.revisedIDs.Contains(task.Id))
 }
 
 // removeLease takes the lease that the occupant requests out of the budget.

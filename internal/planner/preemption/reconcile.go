@@ -25,7 +25,7 @@ type reconciliation struct {
 	budget timeline.Timeline
 	// leases is the lease layer, in which each lease has what it requests. sum is a buffer.
 	leases, sum timeline.Timeline
-	// Unless mayChangeFootprints, every occupant has a stable lease and keeps its footprint. Unless mayChangePower, it also keeps its profile.
+	// Unless mayChangeFootprints, every occupant has a suspendable lease and keeps its footprint. Unless mayChangePower, it also keeps its profile.
 	mayChangeFootprints, mayChangePower bool
 	// isExhaustive disables every shortcut.
 	isExhaustive bool
@@ -227,9 +227,14 @@ func (r *reconciliation) reset(state *ledger.State, cell *ledger.Cell, transacti
 		r.replaceTask(state.Task(task.Id), task)
 	}
 	fitsDraw, fitsFootprint := r.budget.CheckLayer(&r.leases, r.now)
-	isVacancyShort := len(r.arrivals) > 0 && r.vacancy.Min(timeline.Load{}) != timeline.Load{}
-	r.mayChangeFootprints = r.mayChangeFootprints || !fitsFootprint || isVacancyShort
+	r.mayChangeFootprints = r.mayChangeFootprints || !fitsFootprint || slices.ContainsFunc(r.arrivals, r.mayEvictLessee)
 	r.mayChangePower = r.mayChangePower || !fitsDraw
+}
+
+// mayEvictLessee reports whether arrival may need a leased footprint at once. No sum shows whether a particular device has room.
+func (r *reconciliation) mayEvictLessee(arrival claimant) bool {
+	return r.vacancy.Min(timeline.Load{}) != timeline.Load{} ||
+		arrival.task.Spec.Resources != nil && r.leases.At(r.now).Reserved.Get(timeline.Devices) > 0
 }
 
 // listTasks lists the windows and the occupants, and takes the occupants' footprints out of the budget and the vacancy.
@@ -327,8 +332,8 @@ func (r *reconciliation) replaceTask(old, task *ledgerpb.Task) {
 	ledger.ReplaceLeasedLoad(&r.leases, r.selectPresent(old), r.selectPresent(task), r.cell.Name)
 	gain := r.countTask(old, -1).Plus(r.countTask(task, 1))
 	if r.isOccupant(task) {
-		r.mayChangeFootprints = r.mayChangeFootprints || !ledger.HasStableLease(task)
-		r.mayChangePower = r.mayChangePower || !ledger.IsBorrowing(task)
+		r.mayChangeFootprints = r.mayChangeFootprints || !ledger.HasSuspendableLease(task)
+		r.mayChangePower = r.mayChangePower || !r.isUnchangedIfFitting(task)
 	}
 	if r.isPresent(task) && !r.isPresent(old) {
 		arrival := claimant{task, r.now, ledger.GetOccupation(task, r.cell.Name).Load}
@@ -337,8 +342,6 @@ func (r *reconciliation) replaceTask(old, task *ledgerpb.Task) {
 			gain.Add(timeline.Storage, ledger.ComputeReservedBytes(task.Spec))
 		}
 		r.arrivals = append(r.arrivals, arrival)
-		// No sum shows whether a particular device has room.
-		r.mayChangeFootprints = r.mayChangeFootprints || task.Spec.Resources != nil
 	}
 	r.vacancy = r.vacancy.Minus(gain)
 }

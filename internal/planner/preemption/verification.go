@@ -36,7 +36,7 @@ func (c *Reconciler) verifyShortcuts(cell *ledger.Cell, transaction *ledgerpb.Tr
 		}
 		if actual.id != expected.id || actual.slack != expected.slack || actual.releaseAt != expected.releaseAt || actual.footprintClaim != expected.footprintClaim ||
 			actual.powerClaim != expected.powerClaim || !slices.Equal(actual.profile, expected.profile) ||
-			!incremental.mayChangeFootprints && !ledger.HasStableLease(expected.task) {
+			!incremental.mayChangeFootprints && !ledger.HasSuspendableLease(expected.task) {
 			panic(fmt.Sprintf("reconciliation of cell %q at time=%d allots %+v to task %d, expected %+v", cell.Name, transaction.Time, actual, expected.task.Id, expected))
 		}
 	}

@@ -4,6 +4,7 @@ package replication
 
 import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/hashindex"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
@@ -38,8 +39,9 @@ type Manager struct {
 	committer *commit.Committer
 	planner   Planner
 
-	platforms platformIndex
-	repairs   repairQueue
+	platforms       platformIndex
+	platformsByCell hashindex.Names[Platform]
+	repairs         repairQueue
 	// holderQueue has the cells whose objects a tick must schedule for repair.
 	holderQueue commit.CellQueue
 	// bandwidthCharges holds, by object id, the periodic traffic that the platforms count.
@@ -110,13 +112,16 @@ func (m *Manager) observeCell(old, cell *ledgerpb.Cell) {
 	}
 	if cell == nil {
 		m.platforms.removeCell(old)
+		m.platformsByCell.Delete(old.Name)
 		return
 	}
 	if ledger.MustMoveJobs(cell) {
 		m.evacuatingCellCount++
 	}
 	if old == nil {
-		m.platforms.addCell(m.state.Cell(cell.Name))
+		added := m.state.Cell(cell.Name)
+		m.platforms.addCell(added)
+		m.platformsByCell.Put(added.Name, m.platforms.find(cell.Platform))
 	}
 	if lifecycle.HasAvailabilityChanged(old, cell) {
 		m.queueHolder(m.state.Cell(cell.Name))

@@ -75,12 +75,7 @@ func (x *platformIndex) removeCell(record *ledgerpb.Cell) {
 }
 
 // FindPlatformOf returns the platform of the named cell, or nil.
-func (m *Manager) FindPlatformOf(cellName string) *Platform {
-	if cell := m.state.Cell(cellName); cell != nil {
-		return m.platforms.find(cell.Record.Platform)
-	}
-	return nil
-}
+func (m *Manager) FindPlatformOf(cellName string) *Platform { return m.platformsByCell.Get(cellName) }
 
 // ListPlatforms returns the platforms in order of name. The caller does not modify the slice.
 func (m *Manager) ListPlatforms() []*Platform { return m.platforms }
