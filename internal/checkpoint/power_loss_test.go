@@ -117,6 +117,17 @@ func TestPowerLossAtEverySyncKeepsAcknowledgedVersionsWhole(t *testing.T) {
 	disk.CheckPowerLoss("after ReleaseObject")
 }
 
+func TestPowerLossKeepsTheFirstVersionOfALaterObject(t *testing.T) {
+	oracle, store, disk := newOracleStore(t)
+	source, version := createSource(t, 100), Version{1, 1}
+	oracle.contents[version] = generateBytes(1, 100)
+	for _, id := range []ObjectID{testObject + 1, testObject} {
+		require.Value(store.Capture(t.Context(), CaptureRequest{Object: id, Version: version, State: source}))
+	}
+	oracle.acknowledged[version] = true
+	disk.CheckPowerLoss("after the second object's capture")
+}
+
 func TestPowerLossKeepsLogsThatWereKept(t *testing.T) {
 	oracle, store, disk := newOracleStore(t)
 	require.NoError(t, store.KeepLogs(testObject, createSource(t, 100).directory))
