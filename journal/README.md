@@ -302,6 +302,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | An image's LD_PRELOAD broke every `umbra job` command | [bug-preload-breaks-job-commands](bug-preload-breaks-job-commands.md) |
 | A revoked agent blocked the rotation of the authority | [bug-revoked-agent-blocks-rotation](bug-revoked-agent-blocks-rotation.md) |
 | A stopped job kept its decision while its cell's answer waited | [bug-saturated-leader-delays-stop](bug-saturated-leader-delays-stop.md) |
+| A report counted other platforms' gaps in a cut's acknowledgement | [bug-cut-acknowledgement-counts-other-gaps](bug-cut-acknowledgement-counts-other-gaps.md) |
 | A short cut suspended a job for the rest of its evacuation | [bug-short-cut-stalls-moving-job](bug-short-cut-stalls-moving-job.md) |
 | A cut that ended during a move cost a job its work or its deadline | [bug-cut-stalls-move](bug-cut-stalls-move.md) |
 | A move kept a task accepted past its deadline | [bug-move-outlasts-deadline](bug-move-outlasts-deadline.md) |

@@ -32,6 +32,7 @@ type LimitStep struct {
 	FillSeconds *float64 `json:"fill_seconds,omitempty"`
 
 	commitDelay, meterDelay time.Duration
+	cellNames               []string
 	// addedBudget and addedLoads sum over the cells what the step added, and how much more they drew at each sample.
 	addedBudget history.Load
 	addedLoads  []history.Load
@@ -71,6 +72,7 @@ func isMuchLarger(larger, smaller history.Load) bool {
 
 func (s *LimitStep) observeCell(cell *history.Cell, before history.Load, step history.Step, safety history.Load) {
 	s.Cells++
+	s.cellNames = append(s.cellNames, cell.Name)
 	s.commitDelay = max(s.commitDelay, findCommitTime(cell, step, func(limit history.Load) bool {
 		if s.IsCut {
 			return !limit.Exceeds(step.Load)
@@ -111,11 +113,16 @@ func findCommitTime(cell *history.Cell, step history.Step, isReflected func(hist
 
 // findAcknowledgementDelay returns the time from start until every publication
 // that was pending within [start, end] was acknowledged, or history.Never if none was.
-func (b *builder) findAcknowledgementDelay(start, end time.Duration) time.Duration {
+// It ignores those that waited in a gap of other cells than cellNames.
+func (b *builder) findAcknowledgementDelay(start, end time.Duration, cellNames []string) time.Duration {
 	var delay time.Duration
 	for _, publication := range b.run.Publications {
-		if publication.Sent <= end {
-			delay = max(delay, publication.Committed-start)
+		isUnrelatedGap := func(fault history.Fault) bool {
+			return fault.Action == history.ActionGroundGap && fault.Overlaps(history.Interval{Start: publication.Sent, End: publication.Committed}) &&
+				slices.Contains(fault.Nodes, publication.FirstCell) && !slices.Contains(cellNames, publication.FirstCell)
+		}
+		if publication.Sent <= end && publication.Committed-start > delay && !slices.ContainsFunc(b.run.Faults, isUnrelatedGap) {
+			delay = publication.Committed - start
 		}
 	}
 	return cmp.Or(delay, history.Never)
@@ -132,7 +139,7 @@ func (b *builder) summarizeLimitSteps() []*LimitStep {
 	for key, step := range b.limitSteps {
 		steps, step.CommitMilliseconds = append(steps, step), convertDelay(step.commitDelay)
 		if step.CommitMilliseconds != nil && step.commitDelay > 0 {
-			step.AcknowledgedMilliseconds = convertDelay(b.findAcknowledgementDelay(key.at, key.at+step.commitDelay))
+			step.AcknowledgedMilliseconds = convertDelay(b.findAcknowledgementDelay(key.at, key.at+step.commitDelay, step.cellNames))
 		}
 		if step.IsCut {
 			step.MeterMilliseconds = convertDelay(step.meterDelay)

@@ -127,6 +127,9 @@ func TestLimitStepsMeasureCommitMeterAndFill(t *testing.T) {
 		{Limits: &history.Limits{Cells: []string{"p0-c0"}, Curve: history.Curve{{Load: full}, {Start: 10 * second, Load: low}, {Start: 20 * second, Load: full}}}},
 		newVersion(0, full), newVersion(10120*millisecond, low), newVersion(20030*millisecond, full),
 		{Publications: []history.Publication{{Sent: 10 * second, Committed: 10100 * millisecond}, {Sent: 20 * second, Committed: 20020 * millisecond}}},
+		// The publication of another platform waits for a contact.
+		{Publications: []history.Publication{{Sent: 5 * second, Committed: 30 * second, FirstCell: "p1-c0"}}},
+		{Fault: &history.Fault{Action: history.ActionGroundGap, Nodes: []string{"p1-c0"}, Interval: history.Interval{Start: 4 * second, End: 30 * second}}},
 		{Meters: []history.Meter{newMeter(0, full, 2000), newMeter(10*second, low, 2000), newMeter(10040*millisecond, low, 1200),
 			newMeter(20*second, full, 1200), newMeter(21*second, full, 1919), newMeter(21500*millisecond, full, 1920)}},
 	})
