@@ -27,6 +27,9 @@ const (
 	rampInterval = 500 * time.Millisecond
 	// maxMissedChanges covers a stall of several seconds in a ramp, and bounds the work of catching up.
 	maxMissedChanges = 16
+	// The simulator needs baseDescriptorCount descriptors, and descriptorsPerCell for a cell's sensor stream and two connections over its ground link.
+	baseDescriptorCount = 512
+	descriptorsPerCell  = 5
 	// DefaultValidity outlasts a lost quorum of a few minutes, and at 64,000
 	// cells costs 640 refreshed cells a second.
 	DefaultValidity = 5 * time.Minute
@@ -160,8 +163,9 @@ func (s *Simulator) RegisterServices(server grpc.ServiceRegistrar) {
 func (s *Simulator) Run(ctx context.Context, backplaneListener net.Listener) {
 	var descriptorLimit unix.Rlimit
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptorLimit) // fails only for an unknown resource
-	// The proxy leaves half of the descriptors to the sensor streams.
-	proxy := backplane.NewProxy(s, s.config.Fleet.Platforms, s.config.Fleet.BackplaneBitsPerSecond, int(descriptorLimit.Cur/4))
+	// A relay has two descriptors. The proxy leaves up to half of them to the cells' sensor streams and ground links.
+	reservedCount := min(descriptorLimit.Cur/2, uint64(baseDescriptorCount+descriptorsPerCell*len(s.cells)))
+	proxy := backplane.NewProxy(s, s.config.Fleet.Platforms, s.config.Fleet.BackplaneBitsPerSecond, int(descriptorLimit.Cur-reservedCount)/2)
 	var group sync.WaitGroup
 	group.Go(func() { proxy.Serve(ctx, backplaneListener) })
 	group.Go(func() { s.runPublishers(ctx) })
