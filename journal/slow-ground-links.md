@@ -33,7 +33,7 @@ that it has applied. A delay therefore postpones the evidence for a fence, and c
 A digest of 8 bytes for each held record works with any leader.
 
 **Deltas.** Compressing the whole stream would put one tenant's env in the same window as another's spec, and needs a compressor for each session.
-Each record is compressed against its own previous version instead, and only beyond 20 ms, since that costs CPU time and a copy of each record.
+Each record is compressed against its own previous version instead, and only beyond 20 ms, since that costs CPU time and a copy of each record. [A plain delta](where-the-time-goes.md#the-leaders-other-goroutines) has since replaced S2 there.
 
 **Bulk data.** The agent paces it, since only the agent has both the transfer and its link's round trip.
 

@@ -51,3 +51,8 @@ so for the rest it waited for a core. Reports took 40% to 54% of it, ticks 27% t
 - The slowest requests name an artifact that was ingested on a platform out of contact. The runner sends those only once the ingest is acknowledged, which is the next contact.
 - 1,587 submissions were refused after a second in the leader's queue, and were sent again.
 - The cause of the slow evacuations and contacts is not visible in these figures. The wire was idle for nine tenths of an evacuation.
+
+## The leader's other goroutines
+
+A third of the platforms get each record as a delta. S2 builds a table of 32 kB for each dictionary, and cannot reuse one, which was 47% of all that the leader allocated, and so of its collections.
+A plain delta with a table on the stack replaced it. On 80,000 revisions of a mission, with a mean of 373 bytes, it took 3.0 µs and 59 bytes each, and S2 12.3 µs and 65 bytes. It compresses nothing within a record, so a first version is as large as before.

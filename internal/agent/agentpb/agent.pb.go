@@ -808,8 +808,8 @@ type RecordDelta struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The ID of a task or an object.
 	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// The record's encoding, as an S2 block whose dictionary is that of its previous delta on this
-	// stream. It is not compressed without such a dictionary, as after a removal or a full update.
+	// The difference of the record's encoding from that of its previous delta on this
+	// stream, or from nothing. byte_delta.go has the format.
 	Data          []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -3,12 +3,10 @@ package agentpb
 import (
 	"fmt"
 
-	"github.com/klauspost/compress/s2"
-
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-// DeltaCodec compresses each record of a stream with its previous version as the dictionary. Both
+// DeltaCodec encodes each record of a stream as its difference from its previous version. Both
 // ends pass it every update in order. No record's size depends on another record, so a tenant
 // cannot probe another's env through it. The zero value is valid.
 type DeltaCodec struct {
@@ -91,21 +89,14 @@ func (c *DeltaCodec) Decode(update *ScheduleUpdate) error {
 }
 
 func (v recordVersions) encode(id uint64, record interface{ MarshalVT() ([]byte, error) }) *RecordDelta {
-	dictionary := s2.MakeDict(v[id], nil)
+	base := v[id]
 	v[id], _ = record.MarshalVT() // A committed record has an encoding.
-	if dictionary == nil {
-		return &RecordDelta{Id: id, Data: v[id]}
-	}
-	return &RecordDelta{Id: id, Data: dictionary.Encode(nil, v[id])}
+	return &RecordDelta{Id: id, Data: encodeByteDelta(base, v[id])}
 }
 
 func (v recordVersions) decode(delta *RecordDelta, record interface{ UnmarshalVT([]byte) error }) (err error) {
-	encoded := delta.Data
-	if dictionary := s2.MakeDict(v[delta.Id], nil); dictionary != nil {
-		if encoded, err = dictionary.Decode(nil, delta.Data); err != nil {
-			return fmt.Errorf("decode the delta of record id=%d: %w", delta.Id, err)
-		}
+	if v[delta.Id], err = decodeByteDelta(v[delta.Id], delta.Data); err != nil {
+		return fmt.Errorf("decode the delta of record id=%d: %w", delta.Id, err)
 	}
-	v[delta.Id] = encoded
-	return record.UnmarshalVT(encoded)
+	return record.UnmarshalVT(v[delta.Id])
 }
