@@ -46,4 +46,6 @@ After a death in a planned gap, jobs without a dispatch restart as late as those
 **A wrong check.** Gap seed 81000330 reported that a replica's ledger had diverged. That was a deposed leader with one uncommitted transaction, and so with the same sequence as the committed history.
 The comparison now waits until a replica has none.
 
+Gap seed 84001809 reported a point that was not of the last instance. The check had taken the instance with which a partner delivers an offered result for one that ran the job. It now skips that, as `checkCollection` and the audit do.
+
 `checkResult` judged the loss of an ended job in the transaction that registers a new agent. That of a dispatch now comes with the release, where the check applies too.

@@ -129,7 +129,7 @@ func (l *ledgerChecker) recordInstanceEnd(old, task *ledgerpb.Task) {
 // listLastInstance returns the revisions of the task's last instance that has run its job.
 func (l *ledgerChecker) listLastInstance(id uint64) (revisions []*ledgerpb.Task) {
 	for _, task := range slices.Backward(l.revisions[id]) {
-		if ledger.IsStarted(task) && !isCollecting(task) && (revisions == nil || task.Epoch == revisions[0].Epoch) {
+		if ledger.IsStarted(task) && !isCollecting(task) && !isDeliveringOffer(task) && (revisions == nil || task.Epoch == revisions[0].Epoch) {
 			revisions = append(revisions, task)
 		}
 	}
