@@ -43,6 +43,9 @@ Sweeps kept finding about one such seed in 600. Thirty of them had the causes be
 **Cost.** A recalled task waits for its cell's answer, and in a planned gap for a contact within half of its slack. A restarted cell with dispatched jobs is unreachable for one more round trip.
 After a death in a planned gap, jobs without a dispatch restart as late as those with one.
 
+**Not fixed.** In gap seed 85000500, a rolled-back cell ran a job again from nothing, beside an acknowledged checkpoint without outputs. The ledger refused that result, as P3 requires, and rejected the task.
+The check excuses another branch only if its outputs show it, so it reports this, and was left as it is. It is the known issue `rollback-voids-result`.
+
 **A wrong check.** Gap seed 81000330 reported that a replica's ledger had diverged. That was a deposed leader with one uncommitted transaction, and so with the same sequence as the committed history.
 The comparison now waits until a replica has none.
 

@@ -128,7 +128,7 @@ The reviewer read the changes to the simulation, `internal/history` and `audit`,
 | `isReleasedByLostHistory` | During a restore, the deletion of a version before the lost acknowledgement. | Looser. `checkRestoreEnd` still requires that acknowledgement. |
 | The same | A deletion by a disconnected cell that the lost history had released. | Too wide: it included a cell that had sent its inventory, and so knew of the restore. Narrowed. |
 | The same | Such a cell's deletion of an unacknowledged version, if the task had ended in the lost history. | The reviewer added this for restore seed 14003110, so it needs another review. The cell obeyed a committed cancellation, and could not know of the restore. An acknowledged version is not exempt. |
-| `checkCollection` (simulation, history), `checkCheckpoint`, `isTransfer` | A collection on the dispatch's partner, or of a granted epoch, which is no move. | Looser, for an intended change. The simulation requires the exact cell and epoch. The history checker accepts a success under either grant, on either cell. |
+| `checkCollection` (simulation, history), `checkCheckpoint`, `isTransfer` | A collection on the dispatch's partner, or of a granted epoch, which is no move. | Looser, for an intended change. The simulation requires the exact cell and epoch. The history checker accepted a success under either grant, on either cell, and now requires the cell's own. |
 | `checkCollection` (simulation) | A fence that names other cells, or collects a later claim, gives up no reported result. | Looser. The second is checked against the disk, and `checkSavedWork` covers both. |
 | `hasSavedSuccess` | A restart after the corruption of the result. | Looser, and right: the result is gone. |
 | `checkReadResults` | It compares the producer's result instead of its epoch, and during a restore accepts the lost history's. | As strict for data. A producer without outputs may be another instance, which a stage cannot observe. |

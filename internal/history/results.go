@@ -46,7 +46,17 @@ func (t *taskChecker) checkCollection(previous, revision *Revision) {
 				revision.Epoch, previous.Cell, earlier.Epoch, earlier.Cell)
 			return
 		}
-		if t.hasEvent(JobExited, earlier.Epoch) || t.hasEvent(JobExited, earlier.Grants.ResetEpoch) || t.hasEvent(JobExited, earlier.Grants.HandoffEpoch) {
+		// Either cell may have the result of the dispatched epoch, which its source offers, but only that of its own grant.
+		ownGrant, otherGrant := earlier.Grants.ResetEpoch, earlier.Grants.HandoffEpoch
+		if earlier.Cell != previous.Cell {
+			ownGrant, otherGrant = otherGrant, ownGrant
+		}
+		if t.hasEvent(JobExited, earlier.Epoch) || t.hasEvent(JobExited, ownGrant) {
+			return
+		}
+		if t.hasEvent(JobExited, otherGrant) {
+			t.report(RuleStaleCommit, revision.Received, "epoch %d committed a result on %s without a start, but only the other cell's grant of epoch %d has succeeded",
+				revision.Epoch, previous.Cell, otherGrant)
 			return
 		}
 	}

@@ -27,7 +27,17 @@ func TestCheckFindsDiscardedWork(t *testing.T) {
 	rejectAfterExit := func(f *fixture, delay time.Duration) {
 		f.getJob(3).State, f.getEvent(JobExited, "p1-c0", Version{2, 3}).Time = StateRejected, 40*second-delay
 	}
+	// The partner p1-c0 collects a result after the success of exitedEpoch.
+	collectOnPartner := func(exitedEpoch uint64) func(*fixture) {
+		return func(f *fixture) {
+			f.getJob(1).Grants, f.getJob(2).Epoch, f.getJob(3).Epoch = Grants{2, 3, "p1-c0"}, 4, 4
+			f.getEvent(JobExited, "p1-c0", Version{2, 3}).Epoch = 4
+			*f.getEvent(JobStarted, "p1-c0", Version{2, 2}) = JobEvent{TaskKey: jobKey, Version: Version{exitedEpoch, 3}, Kind: JobExited, Time: 19 * second}
+		}
+	}
 	checkRuleCases(t, map[string]ruleCase{
+		"collected from the partner's grant":  {RuleStaleCommit, false, collectOnPartner(3)},
+		"collected from the source's grant":   {RuleStaleCommit, true, collectOnPartner(2)},
 		"rejected while its result is copied": {RuleWorkDiscarded, true, func(f *fixture) { rejectAfterExit(f, 6*second) }},
 		"rejected before its exit is known":   {RuleWorkDiscarded, false, func(f *fixture) { rejectAfterExit(f, time.Millisecond) }},
 		"rejected after its cell died": {RuleWorkDiscarded, false, func(f *fixture) {

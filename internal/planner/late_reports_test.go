@@ -1,8 +1,10 @@
 package planner_test
 
 import (
+	"errors"
 	"testing"
 
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -196,4 +198,26 @@ func TestPartnerKeepsItsResultWhileAFencedCellDeliversTheSame(t *testing.T) {
 	if task := g.getTask(); !ledger.IsCollecting(task) || task.Cell != g.getPartner() {
 		t.Errorf("task = %v, expected it to collect the result of %s", task, g.getPartner())
 	}
+}
+
+func TestResultOfARolledBackCellCountsAlthoughItLacksTheCheckpoint(t *testing.T) {
+	g := newGapTest(t, 2)
+	id := g.dispatched.Id
+	g.checkpoint(id)
+	g.enterGap()
+	g.endGap()
+	g.returnCell(g.getPartner(), &pb.ContactReport{})
+	claim := g.newClaim(2)
+	claim.Claim.ResumePoint, claim.HasJobEnded = &pb.CheckpointReport{}, true
+	g.returnCell("p0-c0", &pb.ContactReport{Claims: []*pb.ClaimReport{claim}})
+	g.expectCollecting(id)
+	report := g.newSuccessReport(id, g.getTask().Epoch)
+	report.GetExit().Result.Ancestry = &pb.Ancestry{Executions: []*pb.Execution{{Epoch: 2, Sequence: 1}}}
+
+	var violation error
+	if result := g.planner.Execute(g.now, &pb.Command{Kind: &pb.Command_Report{Report: report}}); result.Refusal != pb.Refusal_REFUSAL_NONE {
+		violation = errors.New(result.Message)
+	}
+
+	require.ExpectedFailure(t, "rollback-voids-result", violation)
 }
