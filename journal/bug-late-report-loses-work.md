@@ -37,6 +37,8 @@ Sweeps kept finding about one such seed in 600. Thirty of them had the causes be
 | Both cells of a fence had the result. The second deleted its copy, and the first then lost its own. | Fleet 83002077 | The second becomes `Dispatch.result_holder`, as it does without a fence. | `TestPartnerKeepsItsResultWhileAFencedCellDeliversTheSame` |
 | A stage left a silent platform to keep its deadline, although its finished producer was there. | Ground 83001008 | A stage stays. | `TestStageOnASilentPlatformStaysBehindItsFinishedProducer` |
 | During a restore, every rejection of a started task counted as the repetition of a lost one, and awaited no cell. | Restores 84001819 | Only that of a task of the backup does. | `TestTaskThatIsSubmittedDuringARestoreAwaitsItsSilentCell` |
+| A partner was still storing an offered result at contact, and so had no claim. The source then lost its copy. | Pipelines 85000190 | The end in the partner's report makes it the holder. | `TestOfferThatThePartnerIsStillStoringOutlastsItsSource` |
+| A cell with a full disk gave up a result after 1 s instead of 20 s. Each failed attempt changed the replicas, which ended the backoff. | Eviction 85001432 | The capture of a result keeps its backoff. | `TestChangedReplicasDoNotHastenTheLossOfAResult` |
 
 **Not chosen.** A fence that counts as unanswered until a heartbeat echoes a later time. It delays every recall by up to a second, needs a new field, and keeps no stage. A stop takes one round trip and 100 ms, and needs no new state.
 
@@ -45,6 +47,8 @@ After a death in a planned gap, jobs without a dispatch restart as late as those
 
 **Not fixed.** In gap seed 85000500, a rolled-back cell ran a job again from nothing, beside an acknowledged checkpoint without outputs. The ledger refused that result, as P3 requires, and rejected the task.
 The check excuses another branch only if its outputs show it, so it reports this, and was left as it is. It is the known issue `rollback-voids-result`.
+So is gap seed 86000917, in which a rolled-back cell used the grant of an attempt whose failure the ledger had recorded.
+In pipeline seed 85000323, the ledger's time jumped by an hour without a recorded step, which ended the wait for a lost cell. That is a case of `majority-clock-error`.
 
 **A wrong check.** Gap seed 81000330 reported that a replica's ledger had diverged. That was a deposed leader with one uncommitted transaction, and so with the same sequence as the committed history.
 The comparison now waits until a replica has none.

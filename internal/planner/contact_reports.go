@@ -30,6 +30,12 @@ func (p *Planner) recordContact(now int64, cellName string, report *ledgerpb.Con
 	for _, claim := range report.GetClaims() {
 		p.resolveDispatch(now, cellName, claim)
 	}
+	for _, instance := range report.GetEnded() {
+		// A partner claims an offered result only once it has stored that.
+		if task := p.state.Task(instance.GetTaskId()); ledger.GetPartner(task) == cellName && instance.Epoch == ledger.GetGrantedEpoch(task, cellName) {
+			p.liveness.RecordResultHolder(now, task, cellName, instance.Epoch)
+		}
+	}
 	return commit.EmptyResult
 }
 

@@ -221,3 +221,18 @@ func TestResultOfARolledBackCellCountsAlthoughItLacksTheCheckpoint(t *testing.T)
 
 	require.ExpectedFailure(t, "rollback-voids-result", violation)
 }
+
+func TestOfferThatThePartnerIsStillStoringOutlastsItsSource(t *testing.T) {
+	g := newGapTest(t, 2)
+	g.enterGap()
+	g.endGap()
+	g.returnCell("p0-c0", &pb.ContactReport{Ended: []*pb.Instance{{TaskId: g.dispatched.Id, Epoch: 1}}})
+	g.returnCell(g.getPartner(), &pb.ContactReport{Ended: []*pb.Instance{{TaskId: g.dispatched.Id, Epoch: 3}}})
+
+	interruption := &pb.ExitReport{Instance: &pb.Instance{TaskId: g.dispatched.Id, Epoch: 1}, ExitCode: -1, Interrupted: true}
+	g.report(&pb.Report{Cell: "p0-c0", Kind: &pb.Report_Exit{Exit: interruption}}, pb.Refusal_REFUSAL_NONE)
+
+	if task := g.getTask(); !ledger.IsCollecting(task) || task.Cell != g.getPartner() {
+		t.Errorf("task = %v, expected it to collect the result of %s", task, g.getPartner())
+	}
+}

@@ -21,3 +21,21 @@ func TestExitWhoseResultIsLostIsReportedAsAnInterruption(t *testing.T) {
 		t.Errorf("exits = %v, expected one interruption", exits)
 	}
 }
+
+func TestChangedReplicasDoNotHastenTheLossOfAResult(t *testing.T) {
+	h := newHarness(t)
+	_, object := h.startJob(1, hour)
+	h.cell.NotifyExit(h.now, 1, 1, driver.Exit{})
+	h.cell.Advance(h.now)
+
+	for end := h.now + 10*second; h.now < end; h.elapse(100) {
+		if h.findOperation(core.OperationCapture) != nil {
+			h.complete(core.OperationCapture, core.Result{Status: core.StatusFailed})
+		}
+		h.put(object)
+	}
+
+	if exits := takeReports(h, (*pb.Report).GetExit); len(exits) > 0 {
+		t.Errorf("exits = %v after 10 s, expected further attempts to store the result", exits)
+	}
+}

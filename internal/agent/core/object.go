@@ -151,8 +151,8 @@ func (c *Cell) setObjectRecord(o *object, record *ledgerpb.Object) {
 		o.point = versionCheck{}
 	}
 	c.queueObject(o)
-	if j := c.wakeJob(o.id); j != nil {
-		// New replicas may be what a failed commit was waiting for.
+	if j := c.wakeJob(o.id); j != nil && (j.phase != phaseExited || j.commit.isCaptured) {
+		// New replicas may be what a failed commit was waiting for. The capture of a result would only use up maxCommitFailures sooner.
 		j.retry.retryAt = 0
 	}
 	if c.store.scrubAt == Never {
