@@ -105,7 +105,7 @@ func (c *Core) runQueues() error {
 				c.planner.PostponeOptionalWork(c.lastReportTurnTime)
 			}
 			c.tickPlanner()
-		case class == classTenant && cutAge < maxSharedCutAge:
+		case class == classTenant && c.mayTenantsShareLoop():
 			timeSlice = max(timeSlice, turnLength/tenantShareDivisor)
 		}
 		if err := c.runQueue(class, timeSlice); err != nil {

@@ -28,9 +28,9 @@ const (
 	// maxLagDelay is the same for classLag. Until then, the others get a turn only after each cutTurnInterval.
 	cutTurnInterval = 50
 	maxLagDelay     = 3_000
-	// For the first maxSharedCutAge milliseconds of a cut, the tenants' turn may last as long as that of the publications
-	// over tenantShareDivisor. A ramp, whose steps take a large shard a third of the time, then leaves no backlog of submissions.
-	maxSharedCutAge    = 1_000
+	// Until a publication has been due for maxSharedWait milliseconds, the tenants' turn may last as long as that of the publications
+	// over tenantShareDivisor. A ramp whose steps overlap then skips some of them, and does not starve the submissions.
+	maxSharedWait      = 1_500
 	tenantShareDivisor = 2
 	maxSharedSlice     = 10 * time.Millisecond
 )
@@ -64,7 +64,7 @@ func (c *Core) runPublications() time.Duration {
 	clock, timeSlice := c.log.Now(), minPublicationSlice
 	if c.cutStartTime != 0 {
 		timeSlice = min(max(publicationWeight*clock.Sub(c.publicationTurnEnd), minPublicationSlice), maxPublicationSlice)
-		if clock.UnixMilli() < c.cutStartTime+maxSharedCutAge {
+		if c.mayTenantsShareLoop() {
 			timeSlice = min(timeSlice, maxSharedSlice)
 		}
 	}
@@ -76,6 +76,10 @@ func (c *Core) runPublications() time.Duration {
 	}
 	c.publicationTurnEnd = clock
 	return clock.Sub(turnStart)
+}
+
+func (c *Core) mayTenantsShareLoop() bool {
+	return !c.publications.hasDuePublication(c.getTime() - maxSharedWait)
 }
 
 func (c *Core) canRunPublications() bool {

@@ -221,8 +221,33 @@ func TestSubmissionsShareTheLoopOnlyAtTheStartOfACut(t *testing.T) {
 	if count := countSubmissionsOfStep(); count < minPreparedCuts/tenantShareDivisor {
 		t.Errorf("%d submissions followed the first cells, expected at least %d", count, minPreparedCuts/tenantShareDivisor)
 	}
-	f.cutStartTime -= maxSharedCutAge
+	for _, entry := range f.publications.byKey {
+		entry.dueTime -= maxSharedWait
+	}
 	if count := countSubmissionsOfStep(); count != chunkSize || f.publications.isEmpty() {
 		t.Errorf("%d submissions followed the late cells, expected %d and more cells", count, chunkSize)
+	}
+}
+
+func TestSubmissionsShareTheLoopThroughoutARampWhoseStepsOverlap(t *testing.T) {
+	const cellCount, submissionCount = 1000, 100
+	f, _ := newLeader(t, cellCount)
+	f.SetLog(busyLog{f.log, f.Core})
+	for sequence := uint64(2); f.cutStartTime == 0 || f.getTime()-f.cutStartTime < 2*maxSharedWait; sequence++ {
+		f.enqueue(nil, makeFleetPublish(cellCount, sequence, 1_000_000-int64(sequence)))
+		for index := f.queues[classTenant].length; index < submissionCount; index++ {
+			f.enqueue(nil, makeSubmit("a", fmt.Sprint(sequence, "-", index)))
+		}
+
+		f.step()
+
+		if count := submissionCount - f.queues[classTenant].length; count < minPreparedCuts/tenantShareDivisor || f.publications.isEmpty() {
+			t.Fatalf("%d submissions followed step %d, expected at least %d and more cells", count, sequence, minPreparedCuts/tenantShareDivisor)
+		}
+		f.log.now += 100
+		for _, data := range f.log.proposals {
+			f.log.events = append(f.log.events, f.makeEntry(f.log.term, data))
+		}
+		f.log.proposals = nil
 	}
 }
