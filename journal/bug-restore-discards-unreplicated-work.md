@@ -10,7 +10,7 @@
 | A task without data started again at once, while its cell was in a gap | The restore's fence has the wait of any other |
 | A stage was rejected, or ran again, while its producer's result was being collected | It is collected behind that producer |
 | A partner saved a point under its claim just after its inventory | The inventory waits until the claim is refused |
-| A disk from before the restore used its grant again in a later gap, and the task was rejected meanwhile | The fence of a dispatch counts as stopped only at the deadline |
+| A disk from before the restore used its grant again in a later gap, and the task was rejected meanwhile | The rejection awaits the silent cell of a restored dispatch, even if that has stopped the job |
 | A result that could be neither adopted nor collected still refuted the claim of its rolled-back cell, so both were lost | Such a result is left out first |
 
 The first fix replaces [the points that the leader kept in memory](bug-restore-discards-staged-point.md). Those came from the jobs' records, which can outlast their data: 4 of the same
@@ -20,6 +20,7 @@ the backup's grant. That also ends `restore-records-later-point`, which failed 3
 **Options that lost.**
 
 - Adopting a result with its single copy. If that cell then dies, [the earlier outputs are gone too](bug-restore-adopts-version-of-dead-cell.md).
+- Recording the deadline as the time at which a restored dispatch stops. The wait for a dead cell counts from that time, so it lasted until the deadline (`TestRestoredDispatchRunsAgainIfTheCellWithItsResultDies`).
 - Letting every dependency of such a producer succeed. One that tolerates failures may have run behind a failed one.
 - Collecting a producer without data from its cell's offer. It fails if the lost history had taken that result, or the producer has started again.
 
@@ -32,6 +33,9 @@ On real processes, a `--local` point with a staged output, of a job that had sta
 
 **Still open,** as `restore-discards-unreplicated-work`. A job fails and copies its result, its cell is rolled back, and it then succeeds under its grant. If the failure was acknowledged just before the loss of the servers, the inventories are the same,
 and the failure must stay. No restore can tell the two apart.
+
+**Still open,** as `restore-misses-rolled-back-work`. A cell sends its inventory, and then returns in a gap on a disk from the lost history, with a dispatch or a point that neither the backup nor that
+inventory has. Only awaiting every silent cell before each start and rejection of a restored task would cover that. For a dispatch that the backup has, the result and the present process's points are kept.
 
 **Still open,** as `restore-discards-stage-point`. A stage loses its points if its producer's result is collected after the restore. The ledger records no version of a stage before its producers have
 committed, in or outside a restore, and cells delete what it does not record. Adopting the producer's single copy is the first option above. Keeping such points would change that rule for stages, which was not tried.

@@ -27,11 +27,8 @@ func (p *Planner) resolveDispatch(now int64, cellName string, report *ledgerpb.C
 	grantedEpoch := ledger.GetGrantedEpoch(old, cellName)
 	isRelease := claim.GetEpoch() == 0 && cellName == old.GetCell() && ledger.GetDispatch(old) != nil
 	if !isRelease && (grantedEpoch == 0 || claim.Epoch != grantedEpoch) || old.Epoch != claim.Dispatched.Epoch {
-		// A forgotten claim can return with a restart of its agent, and name a version that the lost history has deleted.
-		if !report.IsLost || !p.state.HasInventoriesOfEpoch(claim.GetDispatched().GetEpoch()) {
-			p.recordFencedPoint(now, claim.GetDispatched().GetTaskId(), cellName, report.LastPoint)
-			p.recordFencedPoint(now, claim.GetDispatched().GetTaskId(), cellName, claim.GetResumePoint())
-		}
+		p.recordFencedPoint(now, claim.GetDispatched().GetTaskId(), cellName, report.LastPoint)
+		p.recordFencedPoint(now, claim.GetDispatched().GetTaskId(), cellName, claim.GetResumePoint())
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_STALE_EPOCH, "task %d grants no epoch=%d to cell %q", claim.GetDispatched().GetTaskId(), claim.GetEpoch(), cellName)
 	}
 	if cell := p.state.Cell(cellName); cell == nil || cell.Record.Liveness == ledgerpb.Liveness_LIVENESS_LOST {

@@ -1,7 +1,9 @@
 package planner
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/kobalt-orbital/umbra/internal/base/require"
@@ -139,4 +141,77 @@ func TestRestoreCollectsAStageBehindAProducerThatIsCollected(t *testing.T) {
 	s.reportVersion(withProducerResult(newStoredResult(stage, s.tasks["stage"].Epoch, 1, 1, &pb.StoredExit{}), produced), false)
 
 	s.expectStatus("stage", pb.Status_STATUS_SUCCEEDED)
+}
+
+func TestRestoredDispatchRunsAgainIfTheCellWithItsResultDies(t *testing.T) {
+	s := newTestShard(t, 2, 2)
+	s.setLinkPlanSetting(&pb.LinkPlan{Platform: "p0", GroundLink: []*pb.LinkStep{{Start: s.now + 20*second}, {Start: s.now + 40*second, BitsPerSecond: 1e9}}})
+	s.submit("job", 100, hour, 10*hour, asProgram, func(spec *pb.Spec) { spec.Platforms = []string{"p0"} })
+	s.advance(19 * second)
+	task := s.tasks["job"]
+	expectEqual(t, "epoch of the dispatch", ledger.GetDispatch(task).GetEpoch(), 1)
+	s.restore(minute)
+	s.offerResult(task.Cell, task.Id, 1)
+	survivors := slices.DeleteFunc([]string{"p0-c0", "p0-c1", "p1-c0", "p1-c1"}, func(cell string) bool { return cell == task.Cell })
+	for _, cell := range survivors {
+		s.sendInventory(cell, &pb.InventoryReport{})
+	}
+
+	s.execute(newFinishCommand(true))
+	s.advanceHearing(10*minute, survivors...)
+
+	s.expectStatus("job", pb.Status_STATUS_STARTED)
+	expectEqual(t, "is collecting", ledger.IsCollecting(s.tasks["job"]), false)
+}
+
+func TestRejectionAwaitsTheSilentCellOfARestoredDispatch(t *testing.T) {
+	s := newTestShard(t, 2, 1)
+	s.setLinkPlanSetting(&pb.LinkPlan{Platform: "p0", GroundLink: []*pb.LinkStep{{Start: s.now + 20*second}, {Start: s.now + 40*second, BitsPerSecond: 1e9}}})
+	s.submit("job", 100, 2*minute, 5*minute, asProgram, func(spec *pb.Spec) { spec.Platforms = []string{"p0"} })
+	s.advance(19 * second)
+	s.restore(minute)
+	s.sendInventory("p0-c0", &pb.InventoryReport{})
+	s.sendInventory("p1-c0", &pb.InventoryReport{})
+	s.publish("p0-c0", 10)
+	s.execute(newFinishCommand(false))
+	s.advanceHearing(30*second, "p0-c0", "p1-c0") // The cell has stopped the job.
+
+	s.advanceHearing(2*minute, "p1-c0") // Its disk may be rolled back meanwhile.
+
+	expectEqual(t, "is collecting", ledger.IsCollecting(s.tasks["job"]), true)
+}
+
+func TestRestoreKeepsThePointOfAStageBehindAProducerThatIsCollected(t *testing.T) {
+	s := newTestShard(t, len(restoredCells), 1)
+	producer := s.submit("producer", 100, minute, 10*hour, asProgram, onCell(restoredCells[0]), dependingOn())
+	stage := s.submit("stage", 100, minute, 10*hour, asProgram, dependingOn("producer"))
+	s.restore(minute)
+	produced := newStoredResult(producer, 1, 2, 2, &pb.StoredExit{})
+	s.offerResult(producer.Cell, producer.Id, 1)
+	s.sendInventories(newStoredCheckpoint(producer, 1, 1, 1), produced, withProducerResult(newStoredCheckpoint(stage, 1, 1, 0), produced))
+
+	s.execute(newFinishCommand(true)) // The producer's result has not been copied.
+	expectEqual(t, "refusal of the producer", s.reportVersion(newStoredResult(producer, s.tasks["producer"].Epoch, 2, 2, &pb.StoredExit{}), false), pb.Refusal_REFUSAL_NONE)
+
+	var violation error
+	if ledger.GetResumePoint(s.tasks["stage"]) == nil {
+		violation = errors.New("the stage has no resume point")
+	}
+	require.ExpectedFailure(t, "restore-discards-stage-point", violation)
+}
+
+func TestRestoredTaskCollectsFromADiskThatIsRolledBackAfterItsInventory(t *testing.T) {
+	s := newTestShard(t, len(restoredCells), 1)
+	task := s.submit("job", 100, minute, 10*hour, asProgram, func(spec *pb.Spec) { spec.EarliestStart = s.now + hour })
+	s.restore(minute)
+	s.sendInventories(nil)
+	s.execute(newFinishCommand(false))
+
+	s.offerResult(restoredCells[0], task.Id, 2) // The lost history had dispatched the task, and granted this epoch.
+
+	var violation error
+	if !ledger.IsCollecting(s.tasks["job"]) {
+		violation = errors.New("the task does not collect the result")
+	}
+	require.ExpectedFailure(t, "restore-misses-rolled-back-work", violation)
 }

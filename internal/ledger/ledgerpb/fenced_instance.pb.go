@@ -48,8 +48,10 @@ type FencedInstance struct {
 	WaitUntil int64 `protobuf:"varint,623,opt,name=wait_until,json=waitUntil,proto3" json:"wait_until,omitempty"`
 	// A restore has counted a failed attempt for the instance or a later one, so the collection of its failure uses no other.
 	IsFailureCounted bool `protobuf:"varint,624,opt,name=is_failure_counted,json=isFailureCounted,proto3" json:"is_failure_counted,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A restore has fenced a dispatch. A disk from the lost history can use its grant even after the cell has stopped the job.
+	IsRestoredDispatch bool `protobuf:"varint,640,opt,name=is_restored_dispatch,json=isRestoredDispatch,proto3" json:"is_restored_dispatch,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *FencedInstance) Reset() {
@@ -173,6 +175,13 @@ func (x *FencedInstance) GetIsFailureCounted() bool {
 	return false
 }
 
+func (x *FencedInstance) GetIsRestoredDispatch() bool {
+	if x != nil {
+		return x.IsRestoredDispatch
+	}
+	return false
+}
+
 // MissingResultReport states that the cell has no result for a collecting instance to commit.
 type MissingResultReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -230,7 +239,7 @@ var File_ledger_ledgerpb_fenced_instance_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_fenced_instance_proto_rawDesc = "" +
 	"\n" +
-	"%ledger/ledgerpb/fenced_instance.proto\x12\fumbra.ledger\x1a\x13umbra/v1/task.proto\"\x8d\x04\n" +
+	"%ledger/ledgerpb/fenced_instance.proto\x12\fumbra.ledger\x1a\x13umbra/v1/task.proto\"\xc0\x04\n" +
 	"\x0eFencedInstance\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1d\n" +
@@ -248,7 +257,8 @@ const file_ledger_ledgerpb_fenced_instance_proto_rawDesc = "" +
 	"\rpartner_epoch\x18\xed\x04 \x01(\x04R\fpartnerEpoch\x12\x1e\n" +
 	"\n" +
 	"wait_until\x18\xef\x04 \x01(\x03R\twaitUntil\x12-\n" +
-	"\x12is_failure_counted\x18\xf0\x04 \x01(\bR\x10isFailureCounted\"D\n" +
+	"\x12is_failure_counted\x18\xf0\x04 \x01(\bR\x10isFailureCounted\x121\n" +
+	"\x14is_restored_dispatch\x18\x80\x05 \x01(\bR\x12isRestoredDispatch\"D\n" +
 	"\x13MissingResultReport\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epochB:Z8github.com/kobalt-orbital/umbra/internal/ledger/ledgerpbb\x06proto3"

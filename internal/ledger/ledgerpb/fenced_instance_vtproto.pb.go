@@ -49,6 +49,18 @@ func (m *FencedInstance) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRestoredDispatch {
+		i--
+		if m.IsRestoredDispatch {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.IsFailureCounted {
 		i--
 		if m.IsFailureCounted {
@@ -227,6 +239,9 @@ func (m *FencedInstance) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WaitUntil))
 	}
 	if m.IsFailureCounted {
+		n += 3
+	}
+	if m.IsRestoredDispatch {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -553,6 +568,26 @@ func (m *FencedInstance) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsFailureCounted = bool(v != 0)
+		case 640:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRestoredDispatch", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRestoredDispatch = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

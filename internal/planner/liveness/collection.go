@@ -206,7 +206,7 @@ func (m *Monitor) mayReturnResult(now int64, task *ledgerpb.Task, fenced *ledger
 		return ledger.HasDiskFault(record) && fenced.HasExited && now < max(fenced.StoppedAt+ResetTimeout, reportedBy)
 	case m.isResponsive(now, cell):
 		return true // Its reports follow its schedule.
-	case !fenced.HasExited && !ledger.IsCollecting(m.state.Task(task.Id)) && m.getLastAcknowledgement(cell.Name) >= fenced.StoppedAt+exitReportDelay:
+	case !fenced.HasExited && !fenced.IsRestoredDispatch && !ledger.IsCollecting(m.state.Task(task.Id)) && m.getLastAcknowledgement(cell.Name) >= fenced.StoppedAt+exitReportDelay:
 		return false // The cell has stopped the job, and would have reported an earlier exit.
 	}
 	return m.mayBeInReset(now, cell, fenced) || m.isLinkSuspected(now, cell) || m.getHeartbeatAge(now, cell) < m.getCellTimeout()

@@ -131,14 +131,10 @@ func describeRestoredFence(lost lostPeriod, old, restored *ledgerpb.Task) *ledge
 	if fenced == nil || ledger.IsBlocked(old) {
 		return nil
 	}
-	fenced.TaskEpoch = restored.Epoch
-	if resumePoint := ledger.GetResumePoint(restored); ledger.GetDispatch(old) != nil || !ledger.NeedsObject(old.Spec) {
+	fenced.TaskEpoch, fenced.IsRestoredDispatch = restored.Epoch, ledger.GetDispatch(old) != nil
+	if resumePoint := ledger.GetResumePoint(restored); fenced.IsRestoredDispatch || !ledger.NeedsObject(old.Spec) {
 		runTime := (ledger.ComputeTotalWork(restored) - resumePoint.GetWorkDone()) / restored.Spec.Power
 		fenced.WaitUntil = lost.end + ComputeResetWait(runTime, lifecycle.ComputeRestartExpiry(restored, resumePoint)-lost.end)
-	}
-	if ledger.GetDispatch(old) != nil {
-		// The lost history may have granted it power until then, and a disk from that history can still use the grant.
-		fenced.StoppedAt = max(fenced.StoppedAt, old.Spec.Deadline)
 	}
 	return fenced
 }
