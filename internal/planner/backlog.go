@@ -51,6 +51,7 @@ type waiter struct {
 	// isSelected tells whether the plan has a start for it.
 	isSelected       bool
 	isLarge          bool
+	isStarted        bool
 	hasDeadlineCount bool
 	// isOverdue is set once its estimated start has passed. Power is then not what it waits for, so the plan no longer counts it against others.
 	isOverdue bool
@@ -115,6 +116,7 @@ func (p *Planner) newWaiter(task *ledgerpb.Task, owner *tenant) *waiter {
 		id: task.Id, owner: owner, tier: tierUnqueued, rank: computeRank(task), request: computeRequest(task), memoryBytes: spec.MemoryBytes,
 		minPower: minLoad.Power, minHeat: minLoad.Heat, power: spec.Power, heat: spec.Heat, work: computeWaitingWork(task), end: spec.Deadline,
 		sizeClass: int8(estimates.GetSizeClass(minLoad.Power)), isSelected: !task.Decision.WindowUnlikely, minRun: int16(computeMinRun(spec)), isLarge: p.fleet.isLarge(spec),
+		isStarted: ledger.IsStarted(task),
 	}
 	if task.StartedAt == 0 {
 		w.work += spec.Power * lifecycle.GetPaddingTime(task)

@@ -53,7 +53,7 @@ func (p *Planner) findBlockingCause(now int64, task *ledgerpb.Task, cell *cellEn
 	if cause, isBlocked := p.replicas.CheckLinks(now, task, cell.Cell); isBlocked {
 		return cause
 	}
-	if p.fleet.isHeldFromTask(now, task, cell) {
+	if p.fleet.isHeldFromTask(now, task, cell, false) {
 		return lifecycle.NewCause(umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_POWER, umbrav1.Resource_RESOURCE_POWER, spec.Power, 0)
 	}
 	// A predicted fall lowers the limits, and staging or throttling lengthens the occupation.

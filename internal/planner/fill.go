@@ -37,6 +37,18 @@ func (c *queueCursor) advanceWaiter() {
 	}
 }
 
+// skipSimilarRanks moves the cursor, which has passed missed, further the more misses it has had. The waiters that cannot
+// borrow on a cell stay at the head of their queue while the others leave, so a long queue has hundreds of them in a row.
+func (c *queueCursor) skipSimilarRanks(missed *waiter) {
+	if c.entry == nil || c.waiter == nil {
+		return
+	}
+	c.waiter = nil
+	if c.entry = c.list.findFirstAfter(missed.rank + missed.work/missed.power/skippedRankDivisor<<c.missCount); c.entry != nil {
+		c.waiter = c.entry.waiter
+	}
+}
+
 // fill gives the free load of one cell to waiters.
 type fill struct {
 	planner *Planner
@@ -95,7 +107,13 @@ func (f *fill) fillFromRows() bool {
 		if !f.hasConstrained && occupied&f.sharedSizes == 0 && (f.pinnedSizes == 0 || f.cell.platform.queues.occupied[row]&f.pinnedSizes == 0) {
 			continue
 		}
-		if f.missCount >= maxMissesPerFill || row >= 2*int(tierBatch) && !f.cell.gapFill.isLending && fleet.isHeldForStandard(f.now, f.cell) {
+		if f.cell.gapFill.isLending {
+			if !f.fillGapFromRow(row) {
+				return false
+			}
+			continue
+		}
+		if f.missCount >= maxMissesPerFill || row >= 2*int(tierBatch) && fleet.isHeldForStandard(f.now, f.cell, f.isLending) {
 			break
 		}
 		if !f.fillFromRow(row) {
@@ -103,6 +121,19 @@ func (f *fill) fillFromRows() bool {
 		}
 	}
 	return true
+}
+
+// fillGapFromRow is fillFromRow for the lent load of a gap, which no waiter can claim later. A row
+// of tasks that need contact must not hide the next rows, so each has its own misses, once in a pass.
+func (f *fill) fillGapFromRow(row int) bool {
+	isExhausted := &f.cell.gapFill.isRowExhausted[row]
+	if *isExhausted {
+		return true
+	}
+	f.missCount = 0
+	isComplete := f.fillFromRow(row)
+	*isExhausted = f.missCount >= maxMissesPerFill
+	return isComplete
 }
 
 func (f *fill) updateFreeLoad() {
@@ -118,7 +149,10 @@ func (f *fill) updateFreeLoad() {
 func (f *fill) appendCursors(cursors []queueCursor, queues *waitQueues, row int, sizes uint64) []queueCursor {
 	for mask := queues.occupied[row] & sizes; mask != 0; mask &= mask - 1 {
 		list := &queues.rows[row][bits.TrailingZeros64(mask)]
-		first := list.findFirstFrom(f.now, f.start)
+		first := list.first
+		if f.start > f.now {
+			first = list.findFirstAfter(f.start - 1) // The earlier ones have expired by then.
+		}
 		if first == nil {
 			continue
 		}
@@ -138,7 +172,8 @@ func (f *fill) fillFromRow(row int) bool {
 		cursors = cursors[:0] // Their misses would end the fill before it reaches the waiters for devices.
 	}
 	for _, constrained := range p.fleet.constrainedPools {
-		if constrained.queues.occupied[row] != 0 && constrained.hasWaitersFor(f.cell) {
+		// A task with a device never borrows.
+		if constrained.queues.occupied[row] != 0 && (!f.isLending || constrained.constraints.Resources == nil) && constrained.hasWaitersFor(f.cell) {
 			cursors = f.appendCursors(cursors, &constrained.queues, row, constrained.queues.findFittingSizes(f.free))
 		}
 	}
@@ -160,6 +195,9 @@ func (f *fill) fillFromRow(row int) bool {
 		if f.isWithinFreeLoad(w) && !f.offerLoad(w) {
 			cursor.missCount++
 			f.missCount++
+			if f.isLending {
+				cursor.skipSimilarRanks(w)
+			}
 		} else if slices.ContainsFunc(cursors, func(other queueCursor) bool { return other.waiter != nil && other.waiter.tier == tierUnqueued }) {
 			return false // The start has postponed the window of another waiter, which has left its queue.
 		}
@@ -211,7 +249,7 @@ func (f *fill) seekFittingWaiter(cursor *queueCursor) bool {
 func (f *fill) offerLoad(w *waiter) bool {
 	p := f.planner
 	p.committer.AddCost(1)
-	if w.reservedCell != f.cell && !f.isLending && !f.canFinish(w) {
+	if f.isLending && w.isStarted || w.reservedCell != f.cell && !f.isLending && !f.canFinish(w) {
 		return false
 	}
 	task := p.state.Task(w.id)
@@ -258,7 +296,7 @@ func (p *Planner) startWaiter(now, start int64, old *ledgerpb.Task, cell *cellEn
 	if ledger.IsStarted(old) {
 		return start == now && p.pullTask(now, old, cell)
 	}
-	if p.isAdmissionPaused(old) || p.fleet.isHeldFromTask(now, old, cell) || p.fleet.isHeldFromReservation(old, cell) {
+	if p.isAdmissionPaused(old) || p.fleet.isHeldFromTask(now, old, cell, false) || p.fleet.isHeldFromReservation(old, cell) {
 		return false
 	}
 	if _, isBlocked := p.replicas.CheckLinks(now, old, cell.Cell); isBlocked {

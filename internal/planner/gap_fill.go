@@ -21,6 +21,8 @@ type gapFill struct {
 	missedIDs []uint64
 	// isLending is set while lendGap offers waiters the spare load of the gap.
 	isLending bool
+	// isRowExhausted marks the rows of the queues in which lendGap has had maxMissesPerFill in the pass in progress.
+	isRowExhausted [2 * queuedTierCount]bool
 	// nextPassAt is when the next pass begins.
 	nextPassAt int64
 }
@@ -58,7 +60,7 @@ func (p *Planner) findGapFillTime(now int64, cell *cellEntry) int64 {
 func (p *Planner) fillGap(now int64, cell *cellEntry) bool {
 	horizon, progress := p.findHorizon(now, cell), &cell.gapFill
 	if !horizon.IsOpen(now) || now < progress.nextPassAt || cell.isCordoned {
-		progress.position, progress.lentUntil, progress.missedIDs = 0, 0, nil
+		*progress = gapFill{nextPassAt: progress.nextPassAt}
 		return true
 	}
 	if progress.position == 0 {
@@ -155,16 +157,4 @@ func (p *Planner) addDispatch(now int64, task *ledgerpb.Task, cell *cellEntry, s
 		// The inputs are staged meanwhile, and free load may pull the start forward.
 		task.WorkTime, task.NeededPower = now, p.predictNeededPower(now, task)
 	}
-}
-
-// findFirstFrom returns the first entry of the list whose task may still start at start, or nil. A fill for the present takes any.
-func (l *waiterList) findFirstFrom(now, start int64) *listEntry {
-	first := l.first
-	if start > now {
-		l.runs.Descend(start-1, func(_ int64, run *listRun) bool {
-			first = run.last.next
-			return false
-		})
-	}
-	return first
 }

@@ -61,7 +61,7 @@ func (p *Planner) mayBorrow(now int64, task *ledgerpb.Task, owner *tenant) bool 
 
 // fitNewLease returns a lease on cell that begins at start and covers a pending task. It is valid until the next fit.
 func (p *Planner) fitNewLease(now, start int64, task *ledgerpb.Task, cell *cellEntry) ([]timeline.Grant, bool) {
-	if !cell.HasLenders() || !getMinLoad(task.Spec).FitsIn(cell.GetSpareLoad(start).Max(timeline.Load{})) || p.fleet.isHeldFromTask(now, task, cell) {
+	if !cell.HasLenders() || !getMinLoad(task.Spec).FitsIn(cell.GetSpareLoad(start).Max(timeline.Load{})) || p.fleet.isHeldFromTask(now, task, cell, true) {
 		return nil, false
 	}
 	if _, isBlocked := p.checkHost(task, cell); isBlocked || start > now && !p.canDispatch(now, task, cell, start) {

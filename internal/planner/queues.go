@@ -43,8 +43,8 @@ func (t tier) isDemoted() bool { return t == tierExcess || t > tierBatch && t !=
 // one for the others. A row has a queue for each size class, so a fill skips those that cannot fit unseen.
 type waitQueues struct {
 	count int
-	// standardCount counts the waiters above tierBatch, and largeStandardCount the large ones among them.
-	standardCount, largeStandardCount int
+	// standardCount counts the waiters above tierBatch, largeStandardCount the large ones among them, and startedStandardCount the others that have an instance.
+	standardCount, largeStandardCount, startedStandardCount int
 	// occupied has a bit for each queue of a row that is not empty.
 	occupied [2 * queuedTierCount]uint64
 	sizes    [estimates.SizeClassCount]sizeSummary
@@ -106,6 +106,8 @@ func (q *waitQueues) countStandard(w *waiter, sign int) {
 	q.standardCount += sign
 	if w.isLarge {
 		q.largeStandardCount += sign
+	} else if w.isStarted {
+		q.startedStandardCount += sign
 	}
 }
 

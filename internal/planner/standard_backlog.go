@@ -71,8 +71,13 @@ func (f *fleet) hasSurplus(now int64, p *pool) bool {
 }
 
 // getUrgentPercent returns about how many urgent standard tasks wait for each 100 cells of the pool.
-func (p *pool) getUrgentPercent(now int64) int {
-	percent := 100 * p.queues.countSmallStandard() / max(1, len(p.members))
+// With isLending, it omits those with an instance, which cannot borrow on another cell.
+func (p *pool) getUrgentPercent(now int64, isLending bool) int {
+	count := p.queues.countSmallStandard()
+	if isLending {
+		count -= p.queues.startedStandardCount
+	}
+	percent := 100 * count / max(1, len(p.members))
 	if percent == 0 {
 		return 0
 	}
@@ -86,27 +91,27 @@ func (p *pool) getUrgentPercent(now int64) int {
 
 // isHeldFrom reports whether the pool holds its small pieces of free load back from the tier.
 func (p *pool) isHeldFrom(now int64, level tier) bool {
-	return level >= tierBatch && p.getUrgentPercent(now) > holdWaiterPercent
+	return level >= tierBatch && p.getUrgentPercent(now, false) > holdWaiterPercent
 }
 
-// isHeldForStandard reports whether batch tasks may not take the cell's free load.
+// isHeldForStandard reports whether batch tasks may not take the cell's free load, or with isLending its lent load.
 // It is never true of a cell with much free load, which the standard tasks evidently cannot use.
-func (f *fleet) isHeldForStandard(now int64, cell *cellEntry) bool {
-	return f.all.getUrgentPercent(now)+cell.platform.getUrgentPercent(now) > holdWaiterPercent && !cell.hasFreePart(now, heldLoadDivisor)
+func (f *fleet) isHeldForStandard(now int64, cell *cellEntry, isLending bool) bool {
+	return f.all.getUrgentPercent(now, isLending)+cell.platform.getUrgentPercent(now, isLending) > holdWaiterPercent && !cell.hasFreePart(now, heldLoadDivisor)
 }
 
 // isHeldFromTask reports whether the task is a batch task with neither work nor a window to lose, and the cell's free load is held for standard ones.
 // No standard task can claim the load of a gap later, so that is held only from a new pipeline, whose later stages would compete with them.
-func (f *fleet) isHeldFromTask(now int64, task *ledgerpb.Task, cell *cellEntry) bool {
+func (f *fleet) isHeldFromTask(now int64, task *ledgerpb.Task, cell *cellEntry, isLending bool) bool {
 	if cell.gapFill.isLending && (task.NeededBy == 0 || ledger.ContinuesPipeline(task)) {
 		return false
 	}
-	return task.Spec.Priority == umbrav1.Priority_PRIORITY_BATCH && task.StartedAt == 0 && !preemption.IsDisplaced(task) && now < pipelines.ComputeUrgentTime(task) && f.isHeldForStandard(now, cell)
+	return task.Spec.Priority == umbrav1.Priority_PRIORITY_BATCH && task.StartedAt == 0 && !preemption.IsDisplaced(task) && now < pipelines.ComputeUrgentTime(task) && f.isHeldForStandard(now, cell, isLending)
 }
 
 // mayPostponeOn reports whether the task may make the cell's jobs yield.
 func (f *fleet) mayPostponeOn(now int64, task *ledgerpb.Task, cell *cellEntry) bool {
-	return !f.isHeldFromTask(now, task, cell) || f.hasSurplus(now, f.all) && f.hasSurplus(now, cell.platform)
+	return !f.isHeldFromTask(now, task, cell, false) || f.hasSurplus(now, f.all) && f.hasSurplus(now, cell.platform)
 }
 
 // isBacklogShortFor reports whether so little standard work waits that an urgent task of the class rank may search although the plan has not selected it.

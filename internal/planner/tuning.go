@@ -107,6 +107,9 @@ const (
 	// A fill tries at most maxMissesPerQueue waiters of one queue without success, and maxMissesPerFill in all.
 	maxMissesPerQueue = 8
 	maxMissesPerFill  = 32
+	// After a miss, a fill with lent power skips the ranks within that waiter's duration over skippedRankDivisor,
+	// doubled for each miss in the queue; see journal/mission-at-full-size-goodput.md.
+	skippedRankDivisor = 32
 	// displacedRankLead is how much earlier than others a task ranks that has work or a reserved window to lose.
 	displacedRankLead = 24 * 3_600_000
 	// minSpeedup is the least time by which a new profile must finish earlier.

@@ -58,6 +58,16 @@ func (l *waiterList) insert(entry *listEntry, w *waiter, key int64) {
 	}
 }
 
+// findFirstAfter returns the first entry whose key exceeds key, or nil.
+func (l *waiterList) findFirstAfter(key int64) *listEntry {
+	first := l.first
+	l.runs.Descend(key, func(_ int64, run *listRun) bool {
+		first = run.last.next
+		return false
+	})
+	return first
+}
+
 // remove takes the entry out of its list, if it is in one.
 func (e *listEntry) remove() {
 	run := e.run
