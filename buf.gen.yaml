@@ -21,3 +21,4 @@ plugins:
       - umbra.shard.ForwardRequest
       - umbra.shard.ForwardResponse
       - umbra.store.Batch
+      - umbra.ledger.UsageProfiles

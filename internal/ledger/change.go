@@ -199,9 +199,11 @@ func (s *State) install(change *Change) {
 	for _, setting := range change.Settings {
 		s.indexLinkPlan(setting)
 		if setting.New != nil {
-			s.settings.Set(setting.New.Key, setting.New)
+			s.settings.Put(setting.New.Key, setting.New)
+			s.sortedSettings.Set(setting.New.Key, setting.New)
 		} else if setting.Old != nil {
 			s.settings.Delete(setting.Old.Key)
+			s.sortedSettings.Delete(setting.Old.Key)
 		}
 	}
 	if len(change.Settings) > 0 {

@@ -37,12 +37,13 @@ type State struct {
 	artifactIDs map[tenantKey]uint64
 	arrivals    btree.Map[string, *ledgerpb.Object]
 	// logObjectIDs holds, by cell name, the objects whose UnsavedLogs name the cell.
-	logObjectIDs map[string]IDSet
-	cells        hashindex.Names[Cell]
-	sortedCells  btree.Map[string, *Cell]
-	quotas       map[string]*ledgerpb.Quota
-	settings     btree.Map[string, *ledgerpb.Setting]
-	policy       *ledgerpb.Policy
+	logObjectIDs   map[string]IDSet
+	cells          hashindex.Names[Cell]
+	sortedCells    btree.Map[string, *Cell]
+	quotas         map[string]*ledgerpb.Quota
+	settings       hashindex.Names[ledgerpb.Setting]
+	sortedSettings btree.Map[string, *ledgerpb.Setting]
+	policy         *ledgerpb.Policy
 	// linkPlans holds the decoded settings with LinkPlanKeyPrefix, by platform.
 	linkPlans map[string]*ledgerpb.LinkPlan
 	// heldQuotas has the tenants with a live task or an artifact.
@@ -170,14 +171,11 @@ func (s *State) Cells(from string) iter.Seq[*Cell] { return ascendValues(&s.sort
 func (s *State) Quota(tenant string) *ledgerpb.Quota { return s.quotas[tenant] }
 
 // Setting returns the directory entry with the given key, or nil.
-func (s *State) Setting(key string) *ledgerpb.Setting {
-	setting, _ := s.settings.Get(key)
-	return setting
-}
+func (s *State) Setting(key string) *ledgerpb.Setting { return s.settings.Get(key) }
 
 // Settings yields the directory entries in order of key, from the first whose key is at least from.
 func (s *State) Settings(from string) iter.Seq[*ledgerpb.Setting] {
-	return ascendValues(&s.settings, from)
+	return ascendValues(&s.sortedSettings, from)
 }
 
 // Policy returns the shard's policy, which is never nil.

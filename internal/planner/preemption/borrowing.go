@@ -66,7 +66,9 @@ func (r *reconciliation) allotBorrowedPower(o *occupant) {
 		// Any other runs until its eviction, since the window may not begin.
 		end = min(end, o.releaseAt)
 	}
-	o.profile = lifecycle.AppendGrants(nil, task.Lease.Segments, r.now)
+	first := len(r.grants)
+	r.grants = lifecycle.AppendGrants(r.grants, task.Lease.Segments, r.now)
+	o.profile = slices.Clip(r.grants[first:])
 	for _, grant := range o.profile {
 		grant.Load = ledger.GetNeededLoad(task, grant.Load)
 		if shortfall, time := r.budget.FindShortfall(grant); shortfall.IsFound() {
@@ -91,6 +93,8 @@ func (r *reconciliation) allotBorrowedPower(o *occupant) {
 		if !found || LowersPresentPower(r.now, task, o.profile) {
 			o.powerClaim = cmp.Or(o.powerClaim, Claim{Cause: CauseExpiry, Report: lifecycle.FindShortfall(&r.budget, r.now, task)})
 		}
+	} else if !r.mayChangeFootprints {
+		o.isUnchanged = true
 	}
 	if len(o.profile) > 0 && getEnd(o.profile) <= o.releaseAt && task.Move == nil {
 		o.releaseAt = timeline.Forever // The job is planned to exit before any window needs its footprint.

@@ -39,6 +39,8 @@ type reconciliation struct {
 	rankedTasks []rankedTask
 	turns       []*occupant
 	borrowers   []rankedBorrower
+	// grants is the storage of the borrowers' present profiles.
+	grants []timeline.Grant
 	// keptFootprint is that of the occupants that stay indefinitely, while budget lacks it.
 	keptFootprint timeline.Load
 	// indefiniteFootprint is that of the other instances whose reservation does not cover their work.
@@ -64,7 +66,7 @@ type occupant struct {
 	// profile is that of its lease. If that is less than it asks for, powerClaim is why.
 	profile    []timeline.Grant
 	powerClaim Claim
-	// isUnchanged is set, in place of profile, if the occupant keeps its record.
+	// isUnchanged is set if the occupant keeps its record. profile may then be missing.
 	isUnchanged bool
 }
 
@@ -213,7 +215,7 @@ func (r *reconciliation) reset(state *ledger.State, cell *ledger.Cell, transacti
 	*r = reconciliation{
 		now: transaction.Time, state: state, cell: cell, transaction: transaction, vacancy: cell.GetVacancy(), mayChangeFootprints: cell.HasUnstableInstances(),
 		revisedIDs: r.revisedIDs[:0], budget: r.budget, leases: r.leases, sum: r.sum, arrivals: r.arrivals[:0], windows: r.windows[:0],
-		occupants: r.occupants[:0], rankedTasks: r.rankedTasks[:0], turns: r.turns[:0], borrowers: r.borrowers[:0],
+		occupants: r.occupants[:0], rankedTasks: r.rankedTasks[:0], turns: r.turns[:0], borrowers: r.borrowers[:0], grants: r.grants[:0],
 	}
 	r.budget.CopyFrom(&cell.Timeline, r.now)
 	cell.CopyLeaseLayer(&r.leases, r.now)

@@ -11,7 +11,6 @@ import (
 	"strconv"
 
 	"github.com/cespare/xxhash/v2"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -68,7 +67,7 @@ type bucket struct {
 
 func readBucket(state *ledger.State, tenant string, index uint64) bucket {
 	settingKey, stored := settingPrefix+strconv.FormatUint(index, 10)+"/"+tenant, &ledgerpb.UsageProfiles{}
-	if proto.Unmarshal(state.Setting(settingKey).GetValue(), stored) != nil {
+	if stored.UnmarshalVT(state.Setting(settingKey).GetValue()) != nil {
 		stored.Reset() // A profile only improves a plan, so a damaged one starts afresh.
 	}
 	return bucket{settingKey, stored}
@@ -115,7 +114,7 @@ func (b bucket) addJob(key uint64, task *ledgerpb.Task, revision uint64) *ledger
 }
 
 func (b bucket) encodeSetting(revision uint64) *ledgerpb.Setting {
-	value, _ := proto.Marshal(b.UsageProfiles) // It has no string that could be invalid.
+	value, _ := b.MarshalVT() // It has no string that could be invalid.
 	return &ledgerpb.Setting{Key: b.settingKey, Value: value, Revision: revision}
 }
 
