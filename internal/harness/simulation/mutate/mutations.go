@@ -126,7 +126,7 @@ func listSyncMutations() []mutation {
 		removeSync("pack", "checkpoint/pack.go", "p.store.syncAndEvict(p.file)", skipped),
 		removeSync("version", "checkpoint/writer.go", "o.store.syncAndEvict(file)", skipped),
 		removeSync("pack-names", "checkpoint/writer.go", "o.store.sync.SyncDirectory(o.directory)", skipped),
-		removeSync("version-name", "checkpoint/writer.go", "return s.sync.SyncDirectory(o.directory)", "return nil"),
+		removeSync("version-name", "checkpoint/writer.go", "isRenamed, s.sync.SyncDirectory(o.directory)", "isRenamed, nil"),
 		removeSync("object-name", "checkpoint/writer.go", "s.sync.SyncDirectory(s.directory)", skipped),
 		removeSync("store-ancestors", "checkpoint/writer.go", "s.sync.SyncDirectory(path)", skipped),
 		removeSync("sweep", "checkpoint/release.go", "o.store.sync.SyncDirectory(o.directory); err != nil {", skipped+"; err != nil {"),
