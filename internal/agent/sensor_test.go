@@ -162,6 +162,17 @@ func TestCellWithoutSensorRefusesPush(t *testing.T) {
 	})
 }
 
+func TestCellOutOfContactRefusesUnknownReaderWithoutWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFakeSensor(t)
+		time.Sleep(time.Minute)
+		startedAt := time.Now()
+		if _, err := f.cell.authorizeTransfer(t.Context(), checkpoint.Access{Object: 2, Peer: "p1-c0"}); err == nil || time.Since(startedAt) > 0 {
+			t.Errorf("error = %v after %v, expected one at once", err, time.Since(startedAt))
+		}
+	})
+}
+
 func TestUnconfirmedJobEventsAreResentOnNextStream(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startFakeSensor(t)

@@ -83,28 +83,30 @@ func (c *cell) endTransfer(access checkpoint.Access, err error) {
 	})
 }
 
-// authorizeTransfer waits briefly for a schedule that allows the access.
+// authorizeTransfer waits briefly for a schedule that allows the access. Out of contact it refuses a read at once, so that the reader tries another holder.
 func (c *cell) authorizeTransfer(ctx context.Context, access checkpoint.Access) (checkpoint.Permit, error) {
 	id, peerCell := uint64(access.Object), access.Peer
 	ctx, cancel := context.WithTimeout(ctx, scheduleTimeout+time.Duration(c.agent.linkAllowance.Load()))
 	defer cancel()
 	var replicaToken uint64
 	var byteCount int64
-	var lacksLease bool
-	err := c.waitUntil(ctx, func() bool {
+	var lacksLease, isAllowed bool
+	_ = c.waitUntil(ctx, func() bool { // After an error, isAllowed is false.
 		byteCount = c.core.GetDataBytes(id)
 		if !access.Write {
-			return c.core.MayRead(id, peerCell) || c.core.HasResult(id, access.Capability)
+			isAllowed = c.core.MayRead(id, peerCell) || c.core.HasResult(id, access.Capability)
+			return isAllowed || c.core.IsOutOfContact(c.agent.getTime())
 		}
 		lacksLease = !c.hasLease
 		if c.hasLease {
 			replicaToken = c.core.BeginPush(id, peerCell)
 		}
-		return replicaToken != 0
+		isAllowed = replicaToken != 0
+		return isAllowed
 	})
 	if lacksLease {
 		return checkpoint.Permit{}, fmt.Errorf("cell %s has no current reading, and so no heat to receive with", c.name)
-	} else if err != nil {
+	} else if !isAllowed {
 		return checkpoint.Permit{}, fmt.Errorf("the schedule of cell %s does not share object %d with %q", c.name, id, peerCell)
 	}
 	endWork := c.agent.BeginWork(byteCount)

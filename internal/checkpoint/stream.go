@@ -71,6 +71,8 @@ type stream struct {
 	isIdle    bool
 	// hasReadFrame ignores heartbeats, which may be left from the previous stream on conn.
 	hasReadFrame bool
+	// hasPeerFailed is set once the peer has sent a failure as its outcome.
+	hasPeerFailed bool
 	// onProgress, if not nil, follows each read.
 	onProgress func()
 	// permit is set on the accepting side, once it has authorized the transfer.
@@ -229,6 +231,7 @@ func (s *stream) decodeOutcome(payload []byte) ([]*pb.Receipt, error) {
 	if proto.Unmarshal(payload, outcome) != nil {
 		return nil, s.newProtocolError("a malformed outcome")
 	}
+	s.hasPeerFailed = outcome.Failure != nil
 	return outcome.Receipts, decodeFailure(s.peerName, outcome.Failure)
 }
 
@@ -277,6 +280,7 @@ func appendMessageFrame(frames []byte, kind frameType, message proto.Message) ([
 
 // finish sends the outcome and waits for the peer to close, because closing a
 // socket that has unread data resets the connection and may discard the outcome.
+// A peer that has failed waits likewise, so this side then closes first.
 func (s *stream) finish(receipts []*pb.Receipt, failure error) {
 	defer s.close()
 	if errors.Is(failure, ErrUnreachable) {
@@ -284,7 +288,7 @@ func (s *stream) finish(receipts []*pb.Receipt, failure error) {
 	}
 	timer := time.AfterFunc(s.link.getTimeout(), s.close)
 	defer timer.Stop()
-	if s.writeMessage(frameOutcome, &pb.Outcome{Receipts: receipts, Failure: encodeFailure(failure)}) == nil {
+	if s.writeMessage(frameOutcome, &pb.Outcome{Receipts: receipts, Failure: encodeFailure(failure)}) == nil && !s.hasPeerFailed {
 		_, _ = io.Copy(io.Discard, s) // any error also means that the peer is done
 	}
 }

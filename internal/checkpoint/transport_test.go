@@ -55,6 +55,22 @@ func TestChainSendsEachChangedByteOnce(t *testing.T) {
 	requireRestores(t, fetcher.store, snapshot.Version, source)
 }
 
+func TestRefusedFetchDoesNotWaitForTheStallTimeout(t *testing.T) {
+	configure := func(config *TransportConfig) {
+		config.StallTimeout = time.Hour
+		config.Authorize = func(context.Context, Access) (Permit, error) { return Permit{}, errors.New("not a replica") }
+	}
+	holder, fetcher := startCell(t, "holder", nil, configure), startCell(t, "fetcher", nil, configure)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+
+	_, err := fetcher.Fetch(ctx, holder.peer, testObject, Version{1, 1}, 0)
+
+	if !errors.Is(err, ErrUnauthorized) || ctx.Err() != nil {
+		t.Errorf("error = %v with context error %v, expected the refusal before the context ends", err, ctx.Err())
+	}
+}
+
 func TestChainSkipsFailedHopAndNamesTheCause(t *testing.T) {
 	const faultOffset = 300_000
 	for name, test := range map[string]struct {

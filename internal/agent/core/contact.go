@@ -7,6 +7,11 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
+// IsOutOfContact reports whether the cell has had no session for longer than a failover takes, so that no schedule is about to arrive.
+func (c *Cell) IsOutOfContact(now int64) bool {
+	return !c.isSynchronized && c.hasSchedule && now >= c.sessionEndedAt+maxDisconnectedPause
+}
+
 // awaitsGroundLink reports whether chain has a ground cell, which this cell cannot reach without a session.
 func (c *Cell) awaitsGroundLink(record *ledgerpb.Object, chain []string) bool {
 	return !c.isSynchronized && slices.ContainsFunc(chain, func(name string) bool { return ledger.FindReplica(record, name).GetIsGround() })
