@@ -744,3 +744,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A restore discarded points and results that had one copy | [bug-restore-discards-unreplicated-work](bug-restore-discards-unreplicated-work.md) |
 | A forced recovery replaced the replica with another ledger's archive | [bug-recovery-takes-foreign-archive](bug-recovery-takes-foreign-archive.md) |
 | A failure that a restore had counted used a second attempt | [bug-restore-counts-attempt-twice](bug-restore-counts-attempt-twice.md) |
+| A refused fetch took 13 s | [bug-refused-fetch-waits](bug-refused-fetch-waits.md) |
+| The leader crashed on a stage that an evacuation had just recalled | [bug-evacuation-of-recalled-stage](bug-evacuation-of-recalled-stage.md) |

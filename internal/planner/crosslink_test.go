@@ -84,6 +84,26 @@ func TestFailingCellEvacuatesToNeighborsWithoutItsCrosslink(t *testing.T) {
 	}
 }
 
+func TestFailingCellUsesBackplaneBesideSlowCrosslink(t *testing.T) {
+	d := newDataPlane(t, 3, 4)
+	d.replaceLinkPlan(&pb.LinkPlan{Platform: "p0", Crosslink: []*pb.LinkStep{{Start: d.now, BitsPerSecond: 8 * d.backplaneRate / 4}}})
+	copied, uncopied := d.submit("p0-c0"), d.submit("p0-c0")
+	d.checkpoint(copied)
+
+	d.publish("p0-c0", true)
+
+	if chain := d.state.Task(copied).Move.GetChain(); !slices.ContainsFunc(chain, isOffP0) {
+		t.Errorf("chain = %v, expected the delta to cross the crosslink", chain)
+	}
+	move := d.state.Task(uncopied).Move
+	if chain := move.GetChain(); len(chain) != 2 || slices.ContainsFunc(chain, isOffP0) || move.Target != chain[0] {
+		t.Fatalf("move = %v, expected the whole state to go to two neighbors", move)
+	}
+	if d.checkpoint(uncopied); d.state.Task(uncopied).Cell != move.Target {
+		t.Errorf("task = %v, expected it on %s", d.state.Task(uncopied), move.Target)
+	}
+}
+
 func TestEvacuationKeepsCrosslinkThatDelivers(t *testing.T) {
 	d := newDataPlane(t, 3, 3)
 	var ids []uint64

@@ -11,6 +11,7 @@ import (
 
 // A failing cell prefers other platforms, where its handoffs are acknowledged and cross its backplane once.
 // If those moves fail, or fall far behind the backplane's rate, its jobs go to its neighbors instead.
+// If the crosslink is planned to be slower than the backplane, each job takes the link on which it leaves first, which keeps both busy.
 
 const (
 	// The moves over a crosslink may take crosslinkGraceTime milliseconds, and slowLinkFactor times their time on the backplane.
@@ -18,6 +19,8 @@ const (
 	slowLinkFactor     = 4
 	// crosslinkRetryDelay is the milliseconds for which the failing cells of a platform then avoid its crosslink.
 	crosslinkRetryDelay = 10 * 60_000
+	// An acknowledged handoff is worth a delay of crosslinkTolerance milliseconds.
+	crosslinkTolerance = 100
 )
 
 // crosslinkWatch follows the moves from one failing cell to other platforms.
@@ -45,11 +48,62 @@ func (m *Manager) recordChainFailure(now int64, task *ledgerpb.Task, failedCell 
 
 // listBackplaneReceivers returns the neighbors that can take the task's handoff, if its failing cell must avoid the crosslink.
 func (m *Manager) listBackplaneReceivers(now int64, task *ledgerpb.Task) []string {
-	platform, object := m.replicas.FindPlatformOf(task.Cell), m.state.Object(task.Id)
-	if object == nil || now >= m.crosslinkRetryTimes[platform.Name] && !platform.IsIsolated(now) {
+	if platform := m.replicas.FindPlatformOf(task.Cell); now >= m.crosslinkRetryTimes[platform.Name] && !platform.IsIsolated(now) {
+		return nil
+	}
+	return m.listNeighborReceivers(now, task)
+}
+
+// listNeighborReceivers returns the neighbors that can take the task's handoff as a recovery point, those with a replica first.
+func (m *Manager) listNeighborReceivers(now int64, task *ledgerpb.Task) []string {
+	object := m.state.Object(task.Id)
+	if object == nil {
 		return nil
 	}
 	return slices.DeleteFunc(m.replicas.ListNeighborHolders(now, object, task), func(name string) bool { return !m.mayShortenChain(task, name) })
+}
+
+// countNeighborCopies returns the length of a chain of neighbors. A job that takes no recovery points can afford a second copy.
+func countNeighborCopies(task *ledgerpb.Task) int {
+	if task.Recovery.GetLocalInterval() > 0 {
+		return 1
+	}
+	return ledger.RequiredCopies - 1
+}
+
+// isBackplaneFaster reports whether the task's whole state takes less time to its neighbors than
+// what another platform lacks of it takes on the crosslink, both by itself and behind the moves of pipeline.
+func (m *Manager) isBackplaneFaster(task *ledgerpb.Task, pipeline Pipeline) bool {
+	getTime := func(byteCount, bytesPerSecond int64) float64 {
+		return float64(byteCount) * 1000 / float64(bytesPerSecond)
+	}
+	crosslinkTime := getTime(m.EstimateMoveBytes(task), pipeline.crosslinkRate)
+	backplaneTime := getTime(ledger.EstimateStateBytes(task), pipeline.backplaneRate) * float64(countNeighborCopies(task))
+	crosslinkWait, backplaneWait := getTime(pipeline.crosslinkBytes, pipeline.crosslinkRate), getTime(pipeline.ByteCount+pipeline.forwardedBytes, pipeline.backplaneRate)
+	return backplaneTime < crosslinkTime && backplaneWait+backplaneTime+crosslinkTolerance < crosslinkWait+crosslinkTime
+}
+
+// listFasterReceivers returns the neighbors that can take the task's handoff, if its failing cell must avoid the crosslink or is faster without it.
+func (m *Manager) listFasterReceivers(now int64, task *ledgerpb.Task, pipeline Pipeline) []string {
+	if m.isFailing(task.Cell) && m.isBackplaneFaster(task, pipeline) {
+		return m.listNeighborReceivers(now, task)
+	}
+	return m.listBackplaneReceivers(now, task)
+}
+
+// findNeighborTarget returns a placement on one of listFasterReceivers. It tries them all, whereas a sample of a large fleet has few.
+func (m *Manager) findNeighborTarget(now int64, task *ledgerpb.Task, pipeline Pipeline) (lifecycle.Placement, bool) {
+	receivers := slices.DeleteFunc(m.listFasterReceivers(now, task, pipeline), func(name string) bool { return lifecycle.HasRecentlyFailedOn(now, task, name) })
+	return m.findPlacementAmong(now, task, receivers)
+}
+
+// findPlacementAmong returns a placement for the move of task on one of the named cells.
+func (m *Manager) findPlacementAmong(now int64, task *ledgerpb.Task, cellNames []string) (lifecycle.Placement, bool) {
+	if len(cellNames) == 0 {
+		return lifecycle.Placement{}, false
+	}
+	_, paddedWork := computeTargetWork(now, task)
+	return m.placer.FindPlacement(now, task, paddedWork, now, cellNames, func(cell *ledger.Cell) bool { return !slices.Contains(cellNames, cell.Name) })
 }
 
 // watchCrosslink aborts the moves from cell to other platforms, if it is failing, they are too slow, and its neighbors can take them.
@@ -96,20 +150,19 @@ func (m *Manager) computeAllowance(now int64, task *ledgerpb.Task) int64 {
 	return slowLinkFactor * m.replicas.EstimateTransferTime(task.Cell, byteCount) * 100 / max(100/reservedLinkDivisor, m.estimateLinkPercent(now, task.Move))
 }
 
-// chooseBackplaneChain is chooseChain for a move that must avoid the crosslink, and otherwise returns false.
-// The handoff is then a recovery point. A job that takes no such points can afford a second copy.
+// chooseBackplaneChain is chooseChain for a move that must avoid the crosslink or ends sooner without it, and
+// otherwise returns false. The handoff is then a recovery point.
 func (m *Manager) chooseBackplaneChain(now int64, object *ledgerpb.Object, task *ledgerpb.Task) bool {
-	receivers := m.listBackplaneReceivers(now, task)
+	if !m.isFailing(task.Cell) {
+		return false
+	}
+	receivers := m.listFasterReceivers(now, task, m.MeasurePipeline(now, task.Cell))
 	if index := slices.Index(receivers, task.Move.Target); index >= 0 {
 		receivers[0], receivers[index] = receivers[index], receivers[0]
 	} else if len(receivers) == 0 || task.Move.Target != "" {
 		return false
 	}
-	chainLength := 1
-	if task.Recovery.GetLocalInterval() == 0 {
-		chainLength = min(len(receivers), ledger.RequiredCopies-1)
-	}
-	task.Move.Chain = receivers[:chainLength]
+	task.Move.Chain = receivers[:min(len(receivers), countNeighborCopies(task))]
 	m.replicas.GrowForPoints(object, task)
 	return true
 }

@@ -54,6 +54,9 @@ func (m *Manager) evacuateCell(now int64, cell *ledger.Cell) {
 	pipeline, isFull := m.MeasurePipeline(now, cell.Name), false
 	costLimit := m.committer.GetCost() + commit.TickCost
 	for task := range m.state.RereadTasks(slices.Values(queue)) {
+		if task.Cell != cell.Name || ledger.IsStopping(task) { // The move of its producer has recalled it.
+			continue
+		}
 		if ledger.NeedsObject(task.Spec) && !m.isSignalledForMaintenance(now, task) {
 			isFull = isFull || pipeline.IsFullFor(task) // No job overtakes one that waits for a shorter pipeline.
 			if isFull {
@@ -64,10 +67,7 @@ func (m *Manager) evacuateCell(now int64, cell *ledger.Cell) {
 			m.evacuationQueue.Push(cell.Name)
 			return
 		}
-		target, found := m.findWindowOnHolder(now, task, holderWaitFactor*m.replicas.EstimateTransferTime(cell.Name, stateBytes))
-		if !found {
-			target, found = m.findEvacuationTarget(now, task, pipeline)
-		}
+		target, found := m.chooseTarget(now, task, pipeline, holderWaitFactor*m.replicas.EstimateTransferTime(cell.Name, stateBytes))
 		if found && m.cellsLackingHolder[task.Id] == "" && m.mustSendAll(task, target.Cell.Name) {
 			// Its index in the order assumed a delta. It must not take the capacity of a cell that holds another job's.
 			m.cellsLackingHolder[task.Id] = cell.Name
@@ -157,6 +157,23 @@ func (m *Manager) listReplicaCells(task *ledgerpb.Task) (names []string) {
 	return names
 }
 
+// chooseTarget returns the placement for the task's evacuation. A job that leaves a failing cell sooner over the backplane
+// goes to a neighbor, unless it would wait there for over maxWait, and another cell can run it at once.
+func (m *Manager) chooseTarget(now int64, task *ledgerpb.Task, pipeline Pipeline, maxWait int64) (lifecycle.Placement, bool) {
+	if holder, found := m.findWindowOnHolder(now, task, maxWait); found {
+		return holder, true
+	}
+	target, found := m.findEvacuationTarget(now, task, pipeline)
+	if found && m.isHolder(task, target.Cell.Name) {
+		return target, true
+	}
+	neighbor, hasNeighbor := m.findNeighborTarget(now, task, pipeline)
+	if hasNeighbor && (!found || target.Profile[0].Start > now+handoffMargin || neighbor.Profile[0].Start <= now+maxWait) {
+		return neighbor, true
+	}
+	return target, found
+}
+
 // findWindowOnHolder returns a placement within maxWait on a cell with the last copy of a job whose state is too large for
 // its backplane, if its cell is failing. The job is suspended there meanwhile, and leaves the link to those that have no copy.
 func (m *Manager) findWindowOnHolder(now int64, task *ledgerpb.Task, maxWait int64) (lifecycle.Placement, bool) {
@@ -167,12 +184,7 @@ func (m *Manager) findWindowOnHolder(now int64, task *ledgerpb.Task, maxWait int
 	holders := slices.DeleteFunc(slices.Clone(ledger.FindOffCellCheckpoint(task).GetHolders()), func(name string) bool {
 		return isOutOfReach(name) || !m.isHolder(task, name) || !m.mayShortenChain(task, name) || m.replicas.IsPenalized(now, name)
 	})
-	if len(holders) == 0 {
-		return lifecycle.Placement{}, false
-	}
-	isExcluded := func(cell *ledger.Cell) bool { return !slices.Contains(holders, cell.Name) }
-	_, paddedWork := computeTargetWork(now, task)
-	target, found := m.placer.FindPlacement(now, task, paddedWork, now, holders, isExcluded)
+	target, found := m.findPlacementAmong(now, task, holders)
 	return target, found && target.Profile[0].Start <= now+min(maxWait, ledger.GetReplicationInterval(task))
 }
 

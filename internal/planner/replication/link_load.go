@@ -46,8 +46,8 @@ type pendingResult struct {
 	byteCount int64
 }
 
-// getCrosslinkRate returns the planned bytes per second of the platform's crosslink, or the backplane's rate if that is lower or there is no plan.
-func (d *Platform) getCrosslinkRate(now int64) int64 {
+// GetCrosslinkRate returns the planned bytes per second of the platform's crosslink, or the backplane's rate if that is lower or there is no plan.
+func (d *Platform) GetCrosslinkRate(now int64) int64 {
 	if bitsPerSecond := ledger.FindLinkRate(d.Cells[0].GetLinkPlan().GetCrosslink(), now); bitsPerSecond > 0 {
 		return max(1, min(bitsPerSecond/8, d.GetBackplaneRate()))
 	}
@@ -67,11 +67,11 @@ func visitLinks(now int64, source, target *Platform, visit func(meter *loadMeter
 		visit(&source.loads.backplane, source.GetBackplaneRate())
 	}
 	if source != nil && source != target {
-		visit(&source.loads.outgoing, source.getCrosslinkRate(now))
+		visit(&source.loads.outgoing, source.GetCrosslinkRate(now))
 	}
 	if target != nil && source != target {
 		visit(&target.loads.backplane, target.GetBackplaneRate())
-		visit(&target.loads.incoming, target.getCrosslinkRate(now))
+		visit(&target.loads.incoming, target.GetCrosslinkRate(now))
 	}
 }
 
