@@ -11,7 +11,7 @@
 | A stage was rejected, or ran again, while its producer's result was being collected | It is collected behind that producer |
 | A partner saved a point under its claim just after its inventory | The inventory waits until the claim is refused |
 | A disk from before the restore used its grant again in a later gap, and the task was rejected meanwhile | The rejection awaits the silent cell of a restored dispatch, even if that has stopped the job |
-| A result that could be neither adopted nor collected still refuted the claim of its rolled-back cell, so both were lost | Such a result is left out first |
+| A success had one copy, since its own cell was rolled back, so it could not be collected either. In restore seed 90001467 it had been acknowledged | It counts as possibly acknowledged: the task adopts it, and `finish` waits for its holder |
 
 The first fix replaces [the points that the leader kept in memory](bug-restore-discards-staged-point.md). Those came from the jobs' records, which can outlast their data: 4 of the same
 seeds recorded a point that its holder had deleted. After a restore with every inventory, the ledger takes no other earlier point, except one that a rolled-back disk has saved since under
@@ -19,7 +19,8 @@ the backup's grant. That also ends `restore-records-later-point`, which failed 3
 
 **Options that lost.**
 
-- Adopting a result with its single copy. If that cell then dies, [the earlier outputs are gone too](bug-restore-adopts-version-of-dead-cell.md).
+- Leaving such a success out, so that the task at least keeps the claim of the rolled-back cell. That passed two seeds, and lost the acknowledged result of the third.
+- Adopting every result with its single copy. If that cell then dies, [the earlier outputs are gone too](bug-restore-adopts-version-of-dead-cell.md).
 - Recording the deadline as the time at which a restored dispatch stops. The wait for a dead cell counts from that time, so it lasted until the deadline (`TestRestoredDispatchRunsAgainIfTheCellWithItsResultDies`).
 - Letting every dependency of such a producer succeed. One that tolerates failures may have run behind a failed one.
 - Collecting a producer without data from its cell's offer. It fails if the lost history had taken that result, or the producer has started again.
@@ -38,6 +39,6 @@ and the failure must stay. No restore can tell the two apart.
 inventory has. Only awaiting every silent cell before each start and rejection of a restored task would cover that. For a dispatch that the backup has, the result and the present process's points are kept.
 
 **Still open,** as `restore-discards-stage-point`. A stage loses its points if its producer's result is collected after the restore. The ledger records no version of a stage before its producers have
-committed, in or outside a restore, and cells delete what it does not record. Adopting the producer's single copy is the first option above. Keeping such points would change that rule for stages, which was not tried.
+committed, in or outside a restore, and cells delete what it does not record. Adopting the producer's single copy lost, as above. Keeping such points would change that rule for stages, which was not tried.
 
 **Tests.** Those in `planner/restored_points_test.go` and `planner/restored_results_test.go`.

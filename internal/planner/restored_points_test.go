@@ -72,18 +72,3 @@ func TestRestoreTakesNoPointThatItsInventoriesLack(t *testing.T) {
 		})
 	}
 }
-
-func TestRestoreKeepsTheClaimOfARolledBackCellIfItCannotUseTheEarlierResult(t *testing.T) {
-	s, task := newRestoredShard(t, 1)
-	checkpoint := withAncestry(newStoredCheckpoint(task, 1, 1, 1), 1, nil)
-	result := withAncestry(newStoredResult(task, 1, 2, 2, &pb.StoredExit{}), 1, nil)
-	claimed := withOutputs(withAncestry(newStoredCheckpoint(task, 2, 3, 2), 2, checkpoint), "staged")
-	claimed.Checkpoint.Ancestry.ClaimingCell = restoredCells[0]
-	s.sendInventory(restoredCells[0], &pb.InventoryReport{Versions: []*pb.StoredVersion{checkpoint, claimed}})
-	s.sendInventory(restoredCells[1], &pb.InventoryReport{Versions: []*pb.StoredVersion{checkpoint, result}})
-	s.sendInventory(restoredCells[2], &pb.InventoryReport{Versions: []*pb.StoredVersion{checkpoint}})
-
-	s.execute(newFinishCommand(true)) // The result has not been copied.
-
-	expectEqual(t, "sequence of the resume point", ledger.GetResumePoint(s.tasks["job"]).GetContent().GetSequence(), 3)
-}

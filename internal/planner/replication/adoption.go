@@ -6,8 +6,6 @@ import (
 	"strconv"
 	"strings"
 
-	"google.golang.org/protobuf/proto"
-
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -33,7 +31,7 @@ func (m *Manager) adoptListedVersions(now int64, report *umbrav1.RestoreReport) 
 			if err := m.finishReadProducers(now, listed, report); err != nil {
 				return err
 			}
-			versions := m.listHeldVersions(task, m.omitUnusableResults(task, listed))
+			versions := m.listHeldVersions(task, listed)
 			if err := cmp.Or(m.adoptUnsavedLogs(now, task, listed.UnsavedLogs), m.adoptVersions(now, task, versions, report), m.adoptFailedAttempts(now, task.Id, listed.UnsavedLogs, versions)); err != nil {
 				return err
 			}
@@ -41,23 +39,6 @@ func (m *Manager) adoptListedVersions(now int64, report *umbrav1.RestoreReport) 
 	}
 	// An update can reject a task without data, so it follows the stages that may show that task's success.
 	return cmp.Or(m.repeatUpdates(now, false), m.repeatCancellations(now, report))
-}
-
-// omitUnusableResults returns listed without the newest successes that the task can neither adopt nor collect.
-// They would otherwise keep it from the versions of another branch.
-func (m *Manager) omitUnusableResults(task *ledgerpb.Task, listed *ledgerpb.ListedVersions) *ledgerpb.ListedVersions {
-	candidates, final := m.listCandidates(task, m.listHeldVersions(task, proto.CloneOf(listed)))
-	if final.GetExit() == nil || isFailure(final.Exit) || final == m.chooseCheckpoint(task, candidates, m.countLostCopies) {
-		return listed
-	}
-	fenced := ledger.GetFencedInstance(task)
-	if fenced.GetHasExited() && ledger.MayCollect(task, fenced.Cell, final.Checkpoint.Content.Epoch) {
-		return listed
-	}
-	remaining := slices.DeleteFunc(slices.Clone(listed.Versions), func(version *ledgerpb.ListedVersion) bool {
-		return ledger.CompareVersions(version.Checkpoint.Content, final.Checkpoint.Content) == 0
-	})
-	return m.omitUnusableResults(task, &ledgerpb.ListedVersions{Versions: remaining, UnsavedLogs: listed.UnsavedLogs})
 }
 
 func hasEpoch(all []*ledgerpb.UnsavedLogs, epoch uint64) bool {
@@ -224,10 +205,10 @@ func haveCommonHolder(a, b *ledgerpb.ListedVersion) bool {
 // chooseCheckpoint returns the newest of candidates, or an earlier one that has more copies and lacks no committed
 // output. It returns nil if the task has no data so far, and the version with one copy can be a recovery point.
 // countUnlistedDisks returns the number of copies that an acknowledged version may have lost.
-func (m *Manager) chooseCheckpoint(task *ledgerpb.Task, candidates []*ledgerpb.ListedVersion, countUnlistedDisks func(*ledgerpb.ListedVersion) uint64) *ledgerpb.ListedVersion {
+func (m *Manager) chooseCheckpoint(task *ledgerpb.Task, candidates []*ledgerpb.ListedVersion, countUnlistedDisks func(*ledgerpb.Task, *ledgerpb.ListedVersion) uint64) *ledgerpb.ListedVersion {
 	chosen := candidates[len(candidates)-1]
 	for _, earlier := range slices.Backward(candidates) {
-		if countCopies(earlier) > countCopies(chosen) && (isUnacknowledged(chosen, earlier, countUnlistedDisks(chosen)) || m.canBePoint(chosen, earlier.Checkpoint)) {
+		if countCopies(earlier) > countCopies(chosen) && (isUnacknowledged(chosen, earlier, countUnlistedDisks(task, chosen)) || m.canBePoint(chosen, earlier.Checkpoint)) {
 			chosen = earlier
 		}
 	}
@@ -246,16 +227,19 @@ func isUnacknowledged(version, earlier *ledgerpb.ListedVersion, unlistedDiskCoun
 
 // countUnlistedDisks counts the disks that may have had a copy of version.
 // Replaced disks do not count if no holder of version is connected, since its adoption would then leave the earlier outputs without a copy.
-func (m *Manager) countUnlistedDisks(version *ledgerpb.ListedVersion) uint64 {
+func (m *Manager) countUnlistedDisks(task *ledgerpb.Task, version *ledgerpb.ListedVersion) uint64 {
 	if slices.ContainsFunc(version.Holders, func(holder *ledgerpb.Replica) bool { return lifecycle.IsConnected(m.state, holder.Cell) }) {
-		return m.countLostCopies(version)
+		return m.countLostCopies(task, version)
 	}
 	return m.countMissingDisks(false)
 }
 
-// countLostCopies is countUnlistedDisks for a version with a connected holder.
-func (m *Manager) countLostCopies(version *ledgerpb.ListedVersion) uint64 {
-	if version.IsAcknowledged {
+// countLostCopies is countUnlistedDisks for a version with a connected holder. A success that the job's own cell neither holds
+// nor offers has lost a copy, perhaps to a rollback, and nothing but its adoption can keep it.
+func (m *Manager) countLostCopies(task *ledgerpb.Task, version *ledgerpb.ListedVersion) uint64 {
+	fenced := ledger.GetFencedInstance(task)
+	isOffered := fenced.GetHasExited() && slices.ContainsFunc(version.Holders, func(holder *ledgerpb.Replica) bool { return holder.Cell == fenced.Cell })
+	if version.IsAcknowledged || isClassifiable(version) && !isFailure(version.Exit) && !isOffered && !m.isHeldByItsOwnCell(task, version) {
 		return ledger.RequiredCopies
 	}
 	return m.countMissingDisks(true)

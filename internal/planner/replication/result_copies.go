@@ -53,7 +53,7 @@ func (m *Manager) findUncopiedResult(task *ledgerpb.Task, listed *ledgerpb.Liste
 		return nil, nil
 	}
 	// A copy is better than the adoption of a single one, however many disks were replaced.
-	result, chosen := candidates[len(candidates)-1], m.chooseCheckpoint(task, candidates, func(*ledgerpb.ListedVersion) uint64 { return 1 })
+	result, chosen := candidates[len(candidates)-1], m.chooseCheckpoint(task, candidates, func(*ledgerpb.Task, *ledgerpb.ListedVersion) uint64 { return 1 })
 	if result == chosen || m.canBePoint(result, chosen.GetCheckpoint()) {
 		return nil, nil
 	}
