@@ -140,6 +140,7 @@ that the code had when they were written. Packages are below `internal/`, except
 | Odd trees, read errors and power loss | [checkpoint-trees](checkpoint-trees.md) | `checkpoint` | Current |
 | The receiver asks for chunks | [transfer-protocol](transfer-protocol.md) | `checkpoint` | Current |
 | Congestion costs time: one queue of transfers | [transfer-queue](transfer-queue.md) | `checkpoint`, `planner/liveness` | Current |
+| The agents' CPU time in the mission, and their reports | [small-copies](small-copies.md) | `checkpoint`, `agent`, `simulator/link` | Current |
 | Bounding the heat of transfers | [transfer-heat](transfer-heat.md) | `agent` | Current |
 | A restored task waits for the cells' inventories | [restored-outputs](restored-outputs.md) | `planner/replication` | Current |
 | Replicas and fencing | [replicas-and-fencing](replicas-and-fencing.md) | `ledger`, `planner/replication` | Current |
