@@ -68,14 +68,12 @@ func (p *Planner) fitNewLease(now, start int64, task *ledgerpb.Task, cell *cellE
 		return nil, false
 	}
 	p.committer.AddCost(1)
-	demand, budget := p.newCellDemand(now, task, cell), &p.scratch.budget
+	demand := p.newCellDemand(now, task, cell)
 	demand.Start, demand.LatestStart = start, start
 	if ledger.HasAdvanceReservation(task) {
 		demand.End = min(demand.End, lifecycle.GetReservationEnd(task)-minSpeedup)
 	}
-	cell.CopySpareBudget(budget, now)
-	ledger.AddReservations(budget, task, cell.name, -1)
-	planned := task
+	budget, planned := p.getSpareBudget(now, task, cell), task
 	if !lifecycle.IsImmediate(now, start) {
 		planned = &ledgerpb.Task{NeededPower: p.predictNeededPower(now, task)}
 	}
@@ -86,6 +84,29 @@ func (p *Planner) fitNewLease(now, start int64, task *ledgerpb.Task, cell *cellE
 	}
 	_, isOccupied := p.checkOccupancy(now, task, cell, demand.GetOccupation(profile))
 	return profile, !isOccupied && p.keepsFootprint(now, task, cell, profile)
+}
+
+// spareBudget is the result of CopySpareBudget for cell at time, in the state of sequence.
+type spareBudget struct {
+	timeline.Timeline
+	cell     *cellEntry
+	time     int64
+	sequence uint64
+}
+
+// getSpareBudget is getBudget for a new lease. A fill fits many waiters to one cell, so it keeps the last result.
+func (p *Planner) getSpareBudget(now int64, task *ledgerpb.Task, cell *cellEntry) *timeline.Timeline {
+	last := &p.scratch.spareBudget
+	if last.cell != cell || last.time != now || last.sequence != p.state.Sequence() {
+		cell.CopySpareBudget(&last.Timeline, now)
+		last.cell, last.time, last.sequence = cell, now, p.state.Sequence()
+	}
+	if task.Cell != cell.name {
+		return &last.Timeline
+	}
+	p.scratch.budget.CopyFrom(&last.Timeline, now)
+	ledger.AddReservations(&p.scratch.budget, task, cell.name, -1)
+	return &p.scratch.budget
 }
 
 // keepsFootprint reports whether the windows on cell leave a new lease of the task its footprint until profile ends.
@@ -174,7 +195,6 @@ func (p *Planner) promoteBorrowers(now int64, cell *cellEntry) {
 		if _, isBlocked := p.checkQuota(old, p.getTenant(old.Tenant)); isBlocked {
 			continue
 		}
-		task := lifecycle.CopyTask(old)
 		demand := p.newCellDemand(now, old, cell)
 		demand.End = min(demand.End, lifecycle.GetReservationEnd(old)+minSpeedup)
 		// The lease's footprint is not in the cell's timeline.
@@ -185,6 +205,7 @@ func (p *Planner) promoteBorrowers(now int64, cell *cellEntry) {
 			continue
 		}
 		// The reservation begins now, even if the lease has granted the same power before.
+		task := lifecycle.CopyTask(old)
 		lifecycle.EndLease(now, task)
 		if p.discardsLeasedWork(now, task, cell, profile) {
 			continue
@@ -198,30 +219,44 @@ func (p *Planner) promoteBorrowers(now int64, cell *cellEntry) {
 
 // lendSpareLoad gives what is spare on the cell to its slowed borrowers, its suspended jobs, and then to waiters. It returns false if it has stopped at maxChangesPerPass.
 func (p *Planner) lendSpareLoad(now int64, cell *cellEntry) bool {
-	sparePower := cell.GetSpareLoad(now).Power
-	for old := range p.listBorrowers(cell, func(entry borrower) bool { return entry.isSlowed && entry.neededPower <= sparePower }) {
-		demand, budget := preemption.NewLeaseDemand(now, old), &p.scratch.budget
-		demand.End = lifecycle.GetReservationEnd(old) - minSpeedup
-		cell.CopySpareBudget(budget, now)
-		ledger.AddLeasedLoad(budget, old, cell.name, -1)
-		p.committer.AddCost(1)
-		profile, found := preemption.FitLease(budget, old, demand, p.scratch.profile)
-		if p.scratch.profile = profile; found && isWorthNewLease(now, old, profile) {
-			task := lifecycle.CopyTask(old)
-			lifecycle.ReplaceProfile(now, task, profile)
-			if preemption.LowersPresentPower(now, old, profile) {
-				lifecycle.DecideTask(now, task, lifecycle.FindShortfall(budget, now, old))
-			}
-			_ = p.committer.CommitTasks(now, task)
-			sparePower = cell.GetSpareLoad(now).Power
-		}
-	}
+	p.speedUpBorrowers(now, cell)
 	for _, entry := range slices.Clone(cell.slowed) {
 		if !entry.isCovered && !entry.isOverrunning && cell.HasLenders() {
 			p.resumeOnLease(now, p.state.Task(entry.id))
 		}
 	}
 	return !cell.HasLenders() || p.runFill(fill{now: now, start: now, cell: cell, isLending: true})
+}
+
+// speedUpBorrowers commits, in one transaction, an earlier lease for each slowed borrower of the cell that can have one.
+func (p *Planner) speedUpBorrowers(now int64, cell *cellEntry) {
+	var tasks []*ledgerpb.Task
+	var budget *timeline.Timeline
+	sparePower := cell.GetSpareLoad(now).Power
+	for old := range p.listBorrowers(cell, func(entry borrower) bool { return entry.isSlowed && entry.neededPower <= sparePower }) {
+		if budget == nil {
+			budget = &p.scratch.budget
+			cell.CopySpareBudget(budget, now)
+		}
+		task, demand := old, preemption.NewLeaseDemand(now, old)
+		demand.End = lifecycle.GetReservationEnd(old) - minSpeedup
+		ledger.AddLeasedLoad(budget, old, cell.name, -1)
+		p.committer.AddCost(1)
+		profile, found := preemption.FitLease(budget, old, demand, p.scratch.profile)
+		if p.scratch.profile = profile; found && isWorthNewLease(now, old, profile) {
+			task = lifecycle.CopyTask(old)
+			lifecycle.ReplaceProfile(now, task, profile)
+			if preemption.LowersPresentPower(now, old, profile) {
+				lifecycle.DecideTask(now, task, lifecycle.FindShortfall(budget, now, old))
+			}
+			tasks = append(tasks, task)
+		}
+		ledger.AddLeasedLoad(budget, task, cell.name, 1)
+		sparePower = budget.At(now).Free().Power
+	}
+	if len(tasks) > 0 {
+		_ = p.committer.CommitTasks(now, tasks...)
+	}
 }
 
 // isWorthNewLease reports whether profile, which ends before the task's lease, is worth a transaction. The later parts of

@@ -84,6 +84,7 @@ type Planner struct {
 type scratch struct {
 	budget        timeline.Timeline
 	leasedBudget  timeline.Timeline
+	spareBudget   spareBudget
 	profile, best []timeline.Grant
 	cursors       []queueCursor
 	tasks         []*ledgerpb.Task
@@ -233,6 +234,7 @@ func (p *Planner) PrefetchIndexes(keys *ledger.PrefetchKeys) {
 // applied every entry of earlier terms.
 func (p *Planner) BecomeLeader(now int64) {
 	p.backlog.behindSince = 0
+	p.scratch.spareBudget.cell, p.scratch.lastRenewal = nil, renewalAttempt{} // A revert reuses their sequence numbers.
 	p.leaderSince = max(now, p.state.Time())
 	p.state.RestoreTimelines(p.leaderSince)
 	p.replicas.BecomeLeader()
