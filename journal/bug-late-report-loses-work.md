@@ -13,9 +13,9 @@
 
 **Tests.** `TestTaskOfAPlatformThatIsLostAfterAGapWaitsForItsPoint` and `TestRejectionAwaitsAnExitThatASlowLinkMayBeCarrying`, and the seeds 467 and 44 in `saved_work_test.go`.
 
-## Thirty more seeds
+## The later seeds
 
-Sweeps kept finding about one such seed in 600. Thirty of them had the causes below. Each has a test that needs no seed, and that fails without its fix.
+Sweeps kept finding about one such seed in 600. They had the causes below, in the order of their discovery. Each has a test that needs no seed, and that fails without its fix.
 
 | Cause | Seeds | Fix | Test |
 | --- | --- | --- | --- |
@@ -39,11 +39,18 @@ Sweeps kept finding about one such seed in 600. Thirty of them had the causes be
 | During a restore, every rejection of a started task counted as the repetition of a lost one, and awaited no cell. | Restores 84001819 | Only that of a task of the backup does. | `TestTaskThatIsSubmittedDuringARestoreAwaitsItsSilentCell` |
 | A partner was still storing an offered result at contact, and so had no claim. The source then lost its copy. | Pipelines 85000190 | The end in the partner's report makes it the holder. | `TestOfferThatThePartnerIsStillStoringOutlastsItsSource` |
 | A cell with a full disk gave up a result after 1 s instead of 20 s. Each failed attempt changed the replicas, which ended the backoff. | Eviction 85001432 | The capture of a result keeps its backoff. | `TestChangedReplicasDoNotHastenTheLossOfAResult` |
+| A slow link kept a silent partner connected for 8 s, so its job's restarted cell did not wait for it. | Ground 86001336 | Such a partner must have answered since that cell's registration. | `TestRestartedCellWaitsForAPartnerWhoseSlowLinkHidesItsSilence` |
+| A repeated registration connected a cell that awaited a partner, which was then replaced. | Pipelines 86000062 | The cell stays unreachable. | `TestRepeatedRegistrationConnectsNoCellThatAwaitsAPartner` |
+| A lost cell returned with a stalled disk, and its collecting task was rejected before it could answer. | Ground 86002384 | The task waits as for a reported result. | `TestTaskAwaitsTheAnswerOfALostCellThatReturnsWithAFaultyDisk` |
+| A new link plan made an unreachable cell's last heartbeat look recent, so a rejection did not await its answer to a stop. | Pipelines 86000071 | A rejection awaits any cell that is not connected. | `TestRejectionAwaitsAnUnreachableCellWhoseGapIsShortened` |
 
 **Not chosen.** A fence that counts as unanswered until a heartbeat echoes a later time. It delays every recall by up to a second, needs a new field, and keeps no stage. A stop takes one round trip and 100 ms, and needs no new state.
 
 **Cost.** A recalled task waits for its cell's answer, and in a planned gap for a contact within half of its slack. A restarted cell with dispatched jobs is unreachable for one more round trip.
 After a death in a planned gap, jobs without a dispatch restart as late as those with one.
+In the evaluator, with the fixes of the first 16 rows, 16 `contacts` scenarios with the default flags changed goodput by -0.011 to +0.002, and by -0.001 on average. With cuts and late contacts, 16 changed it by -0.016 to +0.015, and by -0.003 on average.
+
+**On real processes,** a cell was drained 0.4 s after its link had dropped, 1.5 s before its planned gap. Its job used to run again on another cell, and now succeeds under epoch 1 (one run each). The other causes were shown only in the simulation and in unit tests.
 
 **Not fixed.** In gap seed 85000500, a rolled-back cell ran a job again from nothing, beside an acknowledged checkpoint without outputs. The ledger refused that result, as P3 requires, and rejected the task.
 The check excuses another branch only if its outputs show it, so it reports this, and was left as it is. It is the known issue `rollback-voids-result`.

@@ -34,7 +34,7 @@ func (p *Planner) resolveDispatch(now int64, cellName string, report *ledgerpb.C
 	if cell := p.state.Cell(cellName); cell == nil || cell.Record.Liveness == ledgerpb.Liveness_LIVENESS_LOST {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_CONFLICT, "cell %q is lost and must register again", cellName)
 	}
-	if cellName == old.Cell && p.liveness.AwaitsReport(now, old.Dispatch.Partner) {
+	if cellName == old.Cell && p.liveness.AwaitsPartnerReport(now, old) {
 		p.liveness.AwaitPartner(now, old)
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_CONFLICT, "the partner %q of task %d has yet to report", old.Dispatch.Partner, old.Id)
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/liveness"
 )
 
 // newResetClaim returns the claim of p0-c0 after a reset, from the point of sequence 10.
@@ -235,4 +236,45 @@ func TestOfferThatThePartnerIsStillStoringOutlastsItsSource(t *testing.T) {
 	if task := g.getTask(); !ledger.IsCollecting(task) || task.Cell != g.getPartner() {
 		t.Errorf("task = %v, expected it to collect the result of %s", task, g.getPartner())
 	}
+}
+
+func TestRestartedCellWaitsForAPartnerWhoseSlowLinkHidesItsSilence(t *testing.T) {
+	g := newGapTest(t, 2)
+	g.planner.RecordLinkStatus(g.now, g.getPartner(), liveness.LinkStatus{Allowance: 10 * second})
+	g.silencePlatform("p0")
+	g.advance(8 * second)
+	g.reconnect("p0-c0", 2)
+	g.reportContact("p0-c0", &pb.ContactReport{})
+	g.reportClaim("p0-c0", &pb.ClaimReport{IsLost: true, Claim: &pb.Claim{Dispatched: g.newClaim(0).Claim.Dispatched}}, pb.Refusal_REFUSAL_CONFLICT)
+
+	g.returnPartnerWithJob()
+
+	g.expectInstance(g.getPartner(), 3)
+}
+
+func TestRepeatedRegistrationConnectsNoCellThatAwaitsAPartner(t *testing.T) {
+	g := newGapTest(t, 2)
+	g.enterGap()
+	g.endGap()
+
+	g.register("p0-c0", 2, 2)
+	g.register("p0-c0", 2, 2)
+
+	if record := g.state.Cell("p0-c0").Record; record.Liveness != pb.Liveness_LIVENESS_UNREACHABLE {
+		t.Errorf("cell = %v, expected an unreachable one", record)
+	}
+}
+
+func TestTaskAwaitsTheAnswerOfALostCellThatReturnsWithAFaultyDisk(t *testing.T) {
+	d := newDataPlane(t, 3, 2)
+	id := d.submit("p0-c0", func(spec *pb.Spec) { spec.Duration, spec.MaxDuration, spec.Deadline = minute, minute, d.now+70*second })
+	d.advance(20 * second)
+	d.silent["p0-c0"] = true
+	d.advance(20 * second)
+
+	d.quarantineHolder("p0-c0")
+	d.silent["p0-c0"] = false
+	d.advance(10 * second)
+
+	d.expectCollecting(id)
 }

@@ -61,3 +61,21 @@ func TestTaskThatIsSubmittedDuringARestoreAwaitsItsSilentCell(t *testing.T) {
 
 	expectEqual(t, "whether the task collects a result", ledger.IsCollecting(s.tasks["job"]), true)
 }
+
+// The last heartbeat is recent, and the new plan no longer explains the silence since then.
+func TestRejectionAwaitsAnUnreachableCellWhoseGapIsShortened(t *testing.T) {
+	s := newShardBeforeGap(t)
+	s.hasManualExits, s.hasManualStops = true, true
+	s.submit("job", 100, second, 24_900, func(spec *pb.Spec) { spec.EarliestStart = s.now + 20_500 })
+	s.advance(19_900)
+	s.silentCells = map[string]bool{"p0-c0": true}
+	s.publish("p0-c0", 200)
+	s.advance(1_950)
+
+	setting := ledger.NewLinkPlanSetting(&pb.LinkPlan{Platform: "p0", GroundLink: []*pb.LinkStep{{Start: s.now, BitsPerSecond: 1e9}}})
+	setting.Revision = s.state.Setting(setting.Key).Revision
+	s.execute(&pb.Command{Kind: &pb.Command_PutSettings{PutSettings: &pb.SettingsCommand{Settings: []*pb.Setting{setting}}}})
+	s.advance(4 * second)
+
+	expectEqual(t, "whether the task collects a result", ledger.IsCollecting(s.tasks["job"]), true)
+}

@@ -32,6 +32,13 @@ func (m *Monitor) AwaitsReport(now int64, cellName string) bool {
 	return !m.isResponsive(now, cell) || min(m.getAcknowledgementAge(now, cell), contactTime) < vouchedTimeoutFactor*m.getCellTimeout()
 }
 
+// AwaitsPartnerReport is AwaitsReport for the partner of a task whose own cell has registered. A slow link keeps a
+// silent cell connected for longer than a handoff takes, so that partner must also have answered since the registration.
+func (m *Monitor) AwaitsPartnerReport(now int64, task *ledgerpb.Task) bool {
+	partner := ledger.GetPartner(task)
+	return m.AwaitsReport(now, partner) || m.HasSlowLink(partner) && m.HasReported(now, partner) && !m.HasAcknowledged(now, partner, m.cellLinks[task.Cell].registeredAt)
+}
+
 // isOverdue reports whether the cell has been silent for its timeout, and neither its link nor this leader explains that.
 func (m *Monitor) isOverdue(now int64, cell *ledger.Cell) bool {
 	link := m.links[cell.Record.Platform]

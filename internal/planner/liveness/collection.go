@@ -162,8 +162,9 @@ func (m *Monitor) awaitResult(now int64, old, task *ledgerpb.Task) {
 // mayHaveExitInTransit reports whether the cell of fenced has acknowledged nothing since the job of old was to stop, so that its link may still be carrying the job's end.
 // Heartbeats then keep the cell connected, although they are as late as that report. The rejection of a started task before RejectionMargin follows the cell's report of a stop.
 func (m *Monitor) mayHaveExitInTransit(now int64, old *ledgerpb.Task, fenced *ledgerpb.FencedInstance) bool {
+	isInDoubt := m.HasSlowLink(fenced.Cell) || !lifecycle.IsConnected(m.state, fenced.Cell) && !isUnresolved(old)
 	mayRun := !ledger.IsStarted(old) && now > fenced.StoppedAt ||
-		old.Cell == fenced.Cell && !ledger.HasJobExited(old) && now >= old.Spec.Deadline-lifecycle.RejectionMargin && m.HasSlowLink(old.Cell)
+		old.Cell == fenced.Cell && !ledger.HasJobExited(old) && now >= old.Spec.Deadline-lifecycle.RejectionMargin && isInDoubt
 	return mayRun && m.HasReported(now, fenced.Cell) && !m.HasAcknowledged(now, fenced.Cell, fenced.StoppedAt)
 }
 
@@ -203,7 +204,8 @@ func (m *Monitor) mayReturnResult(now int64, task *ledgerpb.Task, fenced *ledger
 	case m.HasReported(now, cell.Name):
 		// The disk may have recovered in a gap, and its report follows the ContactReport.
 		reportedBy := max(m.links[record.Platform].reachableSince, m.leaderSince) + m.getUnreachableTimeout(cell)
-		return ledger.HasDiskFault(record) && fenced.HasExited && now < max(fenced.StoppedAt+ResetTimeout, reportedBy)
+		isAsked := ledger.IsCollecting(m.state.Task(task.Id)) && m.state.Task(task.Id).Cell == cell.Name
+		return ledger.HasDiskFault(record) && (fenced.HasExited || isAsked) && now < max(fenced.StoppedAt+ResetTimeout, reportedBy)
 	case m.isResponsive(now, cell):
 		return true // Its reports follow its schedule.
 	case !fenced.HasExited && !fenced.IsRestoredDispatch && !ledger.IsCollecting(m.state.Task(task.Id)) && m.getLastAcknowledgement(cell.Name) >= fenced.StoppedAt+exitReportDelay:

@@ -34,6 +34,8 @@ type cellLink struct {
 	awaitsSchedule bool
 	// awaitsContactReport is set from a registration that announces that report until its arrival.
 	awaitsContactReport bool
+	// registeredAt is the time of the last registration.
+	registeredAt int64
 	// acknowledgedAt is the last heartbeat before awaitsSchedule was set.
 	acknowledgedAt int64
 	// vouchedAt is the time of the last response after which a neighbor vouched for the cell, or 0.

@@ -61,7 +61,7 @@ func (m *Monitor) connectCell(now int64, registration *ledgerpb.Registration) *l
 		return m.refuseDuplicate(now, cell, registration.Agent)
 	}
 	link := m.getCellLink(record.Name, registration.AwaitsSchedule)
-	link.awaitsContactReport = registration.AnnouncesContactReport
+	link.awaitsContactReport, link.registeredAt = registration.AnnouncesContactReport, now
 	m.cellLinks[record.Name], m.heartbeats[record.Name] = link, now
 	previous, agent := record.Agent, registration.Agent
 	if previous != nil && agent != nil { // Only reports change these.
@@ -70,7 +70,7 @@ func (m *Monitor) connectCell(now int64, registration *ledgerpb.Registration) *l
 		agent.Spool = previous.Spool
 	}
 	liveness := ledgerpb.Liveness_LIVENESS_CONNECTED
-	if registration.AwaitsSchedule && record.Liveness != liveness {
+	if record.Liveness != liveness && (registration.AwaitsSchedule || cell != nil && hasUnresolvedDispatch(cell)) {
 		liveness = ledgerpb.Liveness_LIVENESS_UNREACHABLE
 	}
 	if record.Liveness == liveness && proto.Equal(previous, agent) {
@@ -143,7 +143,7 @@ func (m *Monitor) restartLostInstances(now int64, cell *ledger.Cell, registratio
 			gaps.EditDispatch(task).AwaitsPartner = false
 			tasks = append(tasks, task)
 		case isRetained:
-		case m.AwaitsReport(now, ledger.GetPartner(old)), registration.AwaitsSchedule && ledger.GetDispatch(old) != nil && !ledger.IsCollecting(old):
+		case m.AwaitsPartnerReport(now, old), registration.AwaitsSchedule && ledger.GetDispatch(old) != nil && !ledger.IsCollecting(old):
 			tasks = append(tasks, markUnresolved(old))
 		default:
 			tasks = append(tasks, m.RestartLostInstance(now, old, registration.Agent))
