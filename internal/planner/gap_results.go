@@ -4,31 +4,38 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
 // A job meets its deadline by its exit, but its consumers on other cells get its result only at the next contact, which may be missed.
-// In a long backlog other tasks can fill a gap, so a stage that would be late for its consumers leaves it to them.
+// While many other tasks wait that could fill a gap, a stage that would be late for its consumers leaves it to them.
 
 // journal/mission-at-full-size-goodput.md measures these.
 const (
 	// A job may end in a gap that begins within gapExposurePercent of its expected run time.
 	gapExposurePercent = 150
-	// A stage avoids a gap only if at least 1/timelyCellDivisor of the cells that it may use would deliver its result in time.
+	// A stage avoids a gap only if at least 1/timelyCellDivisor of the cells that it may use have room for it, and would deliver its result in time.
 	timelyCellDivisor = 4
 )
 
 // avoidsGap reports whether the task leaves the cell to others, because of the gap that follows start. One with a device has too few others.
 func (p *Planner) avoidsGap(start int64, task *ledgerpb.Task, cell *cellEntry) bool {
 	if task.NeededBy == 0 || task.StartedAt != 0 || task.Cell == cell.name || task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL ||
-		task.Spec.Resources != nil || p.isBacklogShort() || !p.delaysResult(start, task, cell) {
+		task.Spec.Resources != nil || p.fleet.all.queues.count+cell.platform.queues.count < minShortBacklog || !p.delaysResult(start, task, cell) {
 		return false
+	}
+	// Another cell needs room by the task's target start, or soon enough to deliver before this one. After the deadline, only consumers on this cell are of use.
+	latestStart, minLoad := max(start, lifecycle.ComputeTargetStart(task)), getMinLoad(task.Spec)
+	if _, gapEnd, _ := p.state.GetNextGap(cell.Record.Platform, start); gapEnd < task.Spec.Deadline {
+		latestStart = max(latestStart, gapEnd-ledger.GetExpectedDuration(task))
 	}
 	timelyCount, sampleCount := 0, 0
 	countCells := func(cells []*cellEntry) {
 		count := min(len(cells), probeCount)
 		for index := range count {
-			if other := cells[index*len(cells)/count]; other.isSchedulable && !p.delaysResult(start, task, other) {
+			other := cells[index*len(cells)/count]
+			if other.isSchedulable && minLoad.FitsIn(other.Timeline.At(latestStart).Free()) && !p.delaysResult(start, task, other) {
 				timelyCount++
 			}
 		}
