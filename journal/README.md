@@ -747,3 +747,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A failure that a restore had counted used a second attempt | [bug-restore-counts-attempt-twice](bug-restore-counts-attempt-twice.md) |
 | A refused fetch took 13 s | [bug-refused-fetch-waits](bug-refused-fetch-waits.md) |
 | The leader crashed on a stage that an evacuation had just recalled | [bug-evacuation-of-recalled-stage](bug-evacuation-of-recalled-stage.md) |
+| A stage was postponed past the time at which its consumers needed it | [bug-stage-ignores-needed-by](bug-stage-ignores-needed-by.md) |
+| A stage avoided the only free cell | [bug-stage-avoids-only-free-cell](bug-stage-avoids-only-free-cell.md) |
