@@ -232,6 +232,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | One hung server stopped the archive for 10 s | [bug-archive-stalls-on-hung-server](bug-archive-stalls-on-hung-server.md) |
 | One unavailable shard stopped the archive of the others | [bug-archive-waits-for-every-shard](bug-archive-waits-for-every-shard.md) |
 | A server that was cut off refused the tokens of a new key | [bug-cut-off-server-refuses-new-tokens](bug-cut-off-server-refuses-new-tokens.md) |
+| A cell's fill for a gap made no progress | [bug-gap-fill-makes-no-progress](bug-gap-fill-makes-no-progress.md) |
 | A gap used up the wait for a result on a faulty disk | [bug-gap-expires-result-on-faulty-disk](bug-gap-expires-result-on-faulty-disk.md) |
 | A cell without heat blocked the commits of healthy cells | [bug-heatless-cell-blocks-commits](bug-heatless-cell-blocks-commits.md) |
 | An ingest never completed if contacts did not overlap | [bug-ingest-needs-overlapping-contacts](bug-ingest-needs-overlapping-contacts.md) |

@@ -71,7 +71,14 @@ func (p *Planner) visitCell(now int64, cell *cellEntry) bool {
 	}
 	p.promoteBorrowers(now, cell)
 	p.renewLeases(now, p.listFavoredOverruns(now, cell, umbrav1.Priority_PRIORITY_BATCH)...)
-	if !p.fillCellFrom(now, now, cell) || !p.fillGap(now, cell) {
+	if !p.fillCellFrom(now, now, cell) {
+		return false
+	}
+	if cell.gapFill.position != 0 {
+		// A pass over a gap takes many ticks, and each repeats the work above, which must not use up its share.
+		p.committer.RaiseCostLimit(p.committer.GetCost() - cost)
+	}
+	if !p.fillGap(now, cell) {
 		return false
 	}
 	p.renewCellLeases(now, cell)

@@ -56,7 +56,7 @@ func (p *Planner) findGapFillTime(now int64, cell *cellEntry) int64 {
 }
 
 // fillGap dispatches the cell's reserved windows, then waiters into the load that is free until its next contact, and then those that cannot wait for that.
-// It returns false if it must continue in the next Tick.
+// It returns false if it must continue in the next Tick. Each part checks the cost limit only after a step, so that every call makes progress.
 func (p *Planner) fillGap(now int64, cell *cellEntry) bool {
 	horizon, progress := p.findHorizon(now, cell), &cell.gapFill
 	if !horizon.IsOpen(now) || now < progress.nextPassAt || cell.isCordoned {
@@ -73,10 +73,12 @@ func (p *Planner) fillGap(now int64, cell *cellEntry) bool {
 			break
 		}
 		start := steps[1].Start
-		if p.committer.AddCost(1); !p.committer.IsWithinCostLimit() || !p.fillCellFrom(now, start, cell) {
+		if p.committer.AddCost(1); !p.fillCellFrom(now, start, cell) {
 			return false
 		}
-		progress.position = start
+		if progress.position = start; !p.committer.IsWithinCostLimit() {
+			return false
+		}
 	}
 	if !p.packGap(now, cell, horizon) || !p.lendGap(now, cell, horizon) {
 		return false

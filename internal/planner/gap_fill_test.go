@@ -214,3 +214,24 @@ func TestPauseOfAdmissionRecallsADispatchedTask(t *testing.T) {
 
 	require.ExpectedFailure(t, "pause-starts-dispatched-task", checkEqual("power during the pause", s.sumPower("job"), 0))
 }
+
+// The earlier parts of a visit may use the whole cost limit of each tick.
+func TestGapFillProgressesBeyondTheCostLimit(t *testing.T) {
+	s := newShardBeforeGap(t)
+	s.submit("owner", 900, hour, 2*hour)
+	s.reportNeed("owner", 400)
+	s.submitMany("job", 100, 400, 30*second, hour, asBatch)
+	s.submitMany("expiring", 50, 400, 30*second, 100*second, asBatch)
+	s.advance(14 * second)
+	cell := s.planner.fleet.cells.Get("p0-c0")
+	jobCount := cell.JobCount
+	s.planner.committer.SetCostLimit(0)
+
+	for callCount := 1; !s.planner.fillGap(s.now+4*second, cell); callCount++ {
+		if callCount == 1000 {
+			t.Fatalf("the pass is at %+v after %d calls, expected its end", cell.gapFill, callCount)
+		}
+	}
+
+	expectEqual(t, "has dispatched a waiter", cell.JobCount > jobCount, true)
+}

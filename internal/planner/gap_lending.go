@@ -90,10 +90,12 @@ func (p *Planner) lendGap(now int64, cell *cellEntry, horizon gaps.Horizon) bool
 		if start >= horizon.End {
 			break
 		}
-		if p.committer.AddCost(1); !p.committer.IsWithinCostLimit() || !p.runFill(fill{now: now, start: start, cell: cell, isLending: true}) {
+		if p.committer.AddCost(1); !p.runFill(fill{now: now, start: start, cell: cell, isLending: true}) {
 			return false
 		}
-		progress.lentUntil = start
+		if progress.lentUntil = start; !p.committer.IsWithinCostLimit() {
+			return false
+		}
 	}
 	return true
 }

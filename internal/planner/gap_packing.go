@@ -19,14 +19,18 @@ const maxMissesPerPacking = 32
 // A gap's end is otherwise idle, since only the tasks that wait at its start can fill it. It returns false if it must continue in the next Tick.
 func (p *Planner) packGap(now int64, cell *cellEntry, horizon gaps.Horizon) bool {
 	progress := &cell.gapFill
+	if len(progress.missedIDs) == maxMissesPerPacking {
+		return true
+	}
 	for _, w := range p.listExpiringWaiters(cell, horizon.End) {
-		switch {
-		case len(progress.missedIDs) == maxMissesPerPacking:
-			return true
-		case !p.committer.IsWithinCostLimit():
-			return false
-		case !slices.Contains(progress.missedIDs, w.id) && (p.backlog.waiters[w.id] != w || !p.dispatchTask(now, now, p.state.Task(w.id), cell, preemption.LevelDelay)):
+		if len(progress.missedIDs) == maxMissesPerPacking || slices.Contains(progress.missedIDs, w.id) {
+			continue
+		}
+		if p.backlog.waiters[w.id] != w || !p.dispatchTask(now, now, p.state.Task(w.id), cell, preemption.LevelDelay) {
 			progress.missedIDs = append(progress.missedIDs, w.id)
+		}
+		if !p.committer.IsWithinCostLimit() {
+			return false
 		}
 	}
 	return true
