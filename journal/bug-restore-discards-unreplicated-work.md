@@ -11,7 +11,7 @@
 | A stage was rejected, or ran again, while its producer's result was being collected | It is collected behind that producer |
 | A partner saved a point under its claim just after its inventory | The inventory waits until the claim is refused |
 | A disk from before the restore used its grant again in a later gap, and the task was rejected meanwhile | The rejection awaits the silent cell of a restored dispatch, even if that has stopped the job |
-| A success had one copy, since its own cell was rolled back, so it could not be collected either. In restore seed 90001467 it had been acknowledged | It counts as possibly acknowledged: the task adopts it, and `finish` waits for its holder |
+| A result had one copy, since its own cell was rolled back, so it could not be collected either. In restore seeds 90001467 and 91001180 it had been acknowledged | It counts as possibly acknowledged: the task adopts it, and `finish` waits for its holder |
 
 The first fix replaces [the points that the leader kept in memory](bug-restore-discards-staged-point.md). Those came from the jobs' records, which can outlast their data: 4 of the same
 seeds recorded a point that its holder had deleted. After a restore with every inventory, the ledger takes no other earlier point, except one that a rolled-back disk has saved since under
@@ -28,7 +28,8 @@ the backup's grant. That also ends `restore-records-later-point`, which failed 3
 **Cost.** About 100 bytes of a label for each unacknowledged output, up to 64 outputs. A started task without data waits for its cell for up to four times its run time.
 
 **Checks.** The rule on collection accepts an instance of the lost history that follows the backup's last. `isReleasedByLostHistory` was reviewed by someone who did not write it. Its three cases are right, since such a cell obeys a committed
-schedule. But it also let a cell that knew of the restore delete a replaced version, which is now a violation. `TestCheckerAllowsADeletionInARestoreOnlyOnTheWordOfTheLostHistory` plants that.
+schedule. The first also holds for a cell that knows of the restore, which looked too wide. A narrower version failed seed 91003565, in which a check of the acknowledged result had begun
+before the cell connected, and deleted the replaced version just after. So it is unchanged. `TestCheckerAllowsADeletionInARestoreOnlyOnTheWordOfTheLostHistory` shows that the rule can still fail.
 
 On real processes, a `--local` point with a staged output, of a job that had started after the backup, was lost at 55d6251e, and is now kept (one run each).
 

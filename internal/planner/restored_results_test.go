@@ -216,22 +216,24 @@ func TestRestoredTaskCollectsFromADiskThatIsRolledBackAfterItsInventory(t *testi
 	require.ExpectedFailure(t, "restore-misses-rolled-back-work", violation)
 }
 
-func TestRestoreAdoptsTheLastCopyOfASuccessThatItsCellHasLost(t *testing.T) {
-	s := newTestShard(t, len(restoredCells), 1)
-	task := s.submit("job", 100, minute, 10*hour, asProgram, onCell(restoredCells[0]))
-	s.restore(minute)
-	checkpoint := withAncestry(newStoredCheckpoint(task, 1, 1, 1), 7, nil)
-	result := withAncestry(newStoredResult(task, 1, 2, 2, &pb.StoredExit{}), 7, nil)
-	// The job's cell was rolled back, and the other holder has missed the acknowledgement. It is in a gap at the last inventory.
-	s.sendInventory(restoredCells[1], &pb.InventoryReport{Versions: []*pb.StoredVersion{checkpoint, result}})
-	s.advanceHearing(30 * second)
-	for _, cell := range []string{restoredCells[0], restoredCells[2]} {
-		s.sendInventory(cell, &pb.InventoryReport{Versions: []*pb.StoredVersion{checkpoint}})
+func TestRestoreAdoptsTheLastCopyOfAResultThatItsCellHasLost(t *testing.T) {
+	for exitCode, expected := range map[int32]pb.Status{0: pb.Status_STATUS_SUCCEEDED, 1: pb.Status_STATUS_FAILED} {
+		s := newTestShard(t, len(restoredCells), 1)
+		task := s.submit("job", 100, minute, 10*hour, asProgram, onCell(restoredCells[0]))
+		s.restore(minute)
+		checkpoint := withAncestry(newStoredCheckpoint(task, 1, 1, 1), 7, nil)
+		result := withAncestry(newStoredResult(task, 1, 2, 2, &pb.StoredExit{ExitCode: exitCode}), 7, nil)
+		// The job's cell was rolled back, and the other holder has missed the acknowledgement. It is in a gap at the last inventory.
+		s.sendInventory(restoredCells[1], &pb.InventoryReport{Versions: []*pb.StoredVersion{checkpoint, result}})
+		s.advanceHearing(30 * second)
+		for _, cell := range []string{restoredCells[0], restoredCells[2]} {
+			s.sendInventory(cell, &pb.InventoryReport{Versions: []*pb.StoredVersion{checkpoint}})
+		}
+
+		s.expectRefusal(newFinishCommand(false), pb.Refusal_REFUSAL_WRONG_STATE, "is not connected")
+		s.register(restoredCells[1], s.state.Cell(restoredCells[1]).Record.Agent)
+		s.execute(newFinishCommand(false))
+
+		s.expectStatus("job", expected)
 	}
-
-	s.expectRefusal(newFinishCommand(false), pb.Refusal_REFUSAL_WRONG_STATE, "is not connected")
-	s.register(restoredCells[1], s.state.Cell(restoredCells[1]).Record.Agent)
-	s.execute(newFinishCommand(false))
-
-	s.expectStatus("job", pb.Status_STATUS_SUCCEEDED)
 }

@@ -132,13 +132,11 @@ func TestCheckerFindsAStageThatOutlivesItsProducersEpoch(t *testing.T) {
 func TestCheckerAllowsADeletionInARestoreOnlyOnTheWordOfTheLostHistory(t *testing.T) {
 	counted := newVersion(1, "counted").Content
 	for name, test := range map[string]struct {
-		liveness    ledgerpb.Liveness
 		lostEpoch   uint64
 		isViolation bool
 	}{
-		"replaced version":                {ledgerpb.Liveness_LIVENESS_UNREACHABLE, 2, false},
-		"cell that knows of the restore":  {ledgerpb.Liveness_LIVENESS_CONNECTED, 2, true},
-		"last version of the lost ledger": {ledgerpb.Liveness_LIVENESS_UNREACHABLE, 1, true},
+		"replaced version":                {2, false},
+		"last version of the lost ledger": {1, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			lost := newRunningTask(1, "job")
@@ -146,7 +144,7 @@ func TestCheckerAllowsADeletionInARestoreOnlyOnTheWordOfTheLostHistory(t *testin
 			checker, _ := newCheckerWithTasks(lost)
 			objects := map[uint64]*ledgerpb.Object{1: {Id: 1, Content: counted, Replicas: []*ledgerpb.Replica{{Cell: "a", Verified: true}}}}
 			checker.objects, checker.lostObjects, checker.lostRecords = objects, objects, map[uint64]*ledgerpb.Task{1: lost}
-			checker.cells, checker.holders = map[string]*ledgerpb.Cell{"a": {Liveness: test.liveness}}, map[versionKey][]string{}
+			checker.cells, checker.holders = map[string]*ledgerpb.Cell{"a": {Liveness: ledgerpb.Liveness_LIVENESS_UNREACHABLE}}, map[versionKey][]string{}
 
 			checker.recordDeletion(1, counted, "a")
 

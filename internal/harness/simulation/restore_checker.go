@@ -33,15 +33,16 @@ func (l *ledgerChecker) collectsLostInstance(task *ledgerpb.Task) bool {
 	})
 }
 
-// isReleasedByLostHistory reports whether the cell has yet to learn of the restore, and deletes its copy of content on the word of the lost history:
-// an acknowledgement there has replaced it, the cell is no replica there, or the task has ended without that version.
+// isReleasedByLostHistory reports whether the shard is reconciling, and the cell deletes its copy of content on the word of the lost history:
+// an acknowledgement there has replaced it, or the cell has yet to learn of the restore, and there it is no replica or the task has ended without that version.
+// The first deletion ends a check, which may have begun before the cell learned of the restore.
 func (l *ledgerChecker) isReleasedByLostHistory(id uint64, content *ledgerpb.Content, cell string) bool {
 	record := l.cells[cell]
 	isUnaware := l.isReconciling() && record.GetLiveness() != ledgerpb.Liveness_LIVENESS_CONNECTED && record.GetReconciliation() != ledgerpb.Reconciliation_RECONCILIATION_INVENTORY_RECEIVED
 	lost := l.lostRecords[id]
 	order := ledger.CompareVersions(content, lost.GetCheckpoint().GetContent())
 	isAbandoned := lost != nil && !isLive(lost) && order > 0
-	return isUnaware && (order < 0 || ledger.FindReplica(l.lostObjects[id], cell) == nil || isAbandoned)
+	return order < 0 || isUnaware && (ledger.FindReplica(l.lostObjects[id], cell) == nil || isAbandoned)
 }
 
 // recordInventory notes the changes of the lost history that report, which may be nil, returns.

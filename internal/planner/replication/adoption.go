@@ -234,12 +234,12 @@ func (m *Manager) countUnlistedDisks(task *ledgerpb.Task, version *ledgerpb.List
 	return m.countMissingDisks(false)
 }
 
-// countLostCopies is countUnlistedDisks for a version with a connected holder. A success that the job's own cell neither holds
+// countLostCopies is countUnlistedDisks for a version with a connected holder. A result that the job's own cell neither holds
 // nor offers has lost a copy, perhaps to a rollback, and nothing but its adoption can keep it.
 func (m *Manager) countLostCopies(task *ledgerpb.Task, version *ledgerpb.ListedVersion) uint64 {
 	fenced := ledger.GetFencedInstance(task)
 	isOffered := fenced.GetHasExited() && slices.ContainsFunc(version.Holders, func(holder *ledgerpb.Replica) bool { return holder.Cell == fenced.Cell })
-	if version.IsAcknowledged || isClassifiable(version) && !isFailure(version.Exit) && !isOffered && !m.isHeldByItsOwnCell(task, version) {
+	if version.IsAcknowledged || isClassifiable(version) && !isOffered && !m.isHeldByItsOwnCell(task, version) {
 		return ledger.RequiredCopies
 	}
 	return m.countMissingDisks(true)
