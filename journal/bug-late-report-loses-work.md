@@ -25,7 +25,7 @@ Sweeps kept finding about one such seed in 600. They had the causes below, in th
 | A partner's lost claim was decided at once, although the source had been rolled back and had finished the job. | Pipelines 27, 5005; fleet 81000299; ground 81000643 | Such a claim is not adopted before the source has reported, so the fence names both cells. If the source's claim has had to wait, the task asks it for a result first. | `TestLostClaimOfAPartnerKeepsTheResultOfARolledBackCell` |
 | Only a dispatch waited for a cell that did not return from a gap. | Pipelines 5045, 5292, 77000015; eviction 81000996, 81001961 | Every fence sets the wait. | `TestJobWithoutADispatchWaitsForACellThatIsLostAfterAGap` |
 | That wait counted only the work since a point on the silent cell itself. | Restores 5017 | It counts from the last version on another platform. | The same |
-| A claim from an obsolete point was refused together with its last point. | Restores 15100499 | One function restarts from any claim that is not adopted. | `TestClaimFromAnObsoletePointKeepsItsLastPoint` |
+| A claim from an obsolete point was refused together with its last point. | Restores 15100499; gaps 88001062 | Any claim that is not adopted leaves its last point, also if its failure is collected. | `TestClaimFromAnObsoletePointKeepsItsLastPoint` |
 | A step of the clocks by an hour used up the 5 minutes for a lost cell. | Fleet 81000168 | `Cell.lost_at` follows the step. | `TestClockStepDoesNotEndTheWaitForALostCell` |
 | A registration lists claims like results. The task collected from a cell that had none, and then forgot its fence, and with it the partner's result. | Several of the first row | Only the contact report starts a collection. | `TestRetainedClaimIsNotTakenForAResult` |
 | A deadline was extended during a wait, which kept the bound of the old slack. | Fleet 82001047 | An update restarts the wait. | `TestLaterDeadlineProlongsTheWaitForALostCell` |
@@ -51,6 +51,12 @@ After a death in a planned gap, jobs without a dispatch restart as late as those
 In the evaluator, with the fixes of the first 16 rows, 16 `contacts` scenarios with the default flags changed goodput by -0.011 to +0.002, and by -0.001 on average. With cuts and late contacts, 16 changed it by -0.016 to +0.015, and by -0.003 on average.
 
 **On real processes,** a cell was drained 0.4 s after its link had dropped, 1.5 s before its planned gap. Its job used to run again on another cell, and now succeeds under epoch 1 (one run each). The other causes were shown only in the simulation and in unit tests.
+
+**Open,** as `late-report-loses-work`. Both need two instances of one cell, and cost a second run.
+
+- Fleet 87001676. A source hands a job off, is rolled back, and finishes it. The partner's claim is adopted, because the ledger does not record that the source's waiting claim has a result.
+  Adopting that result at once would instead void the partner's. The fix needs that record, or a holder of the other branch; neither was tried.
+- Fleet 87001292. A second process takes a cell's identity in a gap, and its job restarts. The first process then offers its result to the partner, which had reported nothing.
 
 **Not fixed.** In gap seed 85000500, a rolled-back cell ran a job again from nothing, beside an acknowledged checkpoint without outputs. The ledger refused that result, as P3 requires, and rejected the task.
 The check excuses another branch only if its outputs show it, so it reports this, and was left as it is. It is the known issue `rollback-voids-result`.

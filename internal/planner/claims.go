@@ -57,6 +57,10 @@ func (p *Planner) resolveDispatch(now int64, cellName string, report *ledgerpb.C
 	if hasResult := claim.HasResult && report.HasJobEnded; !hasResult && !p.replicas.AddClaimedPoint(transaction, task, claim.ResumePoint, cellName) {
 		// A result names its ancestors, so it needs no record of the point from which its job resumed.
 		if report.HasJobEnded && !report.IsLost && p.liveness.CollectClaimedResult(now, task, cellName) {
+			if report.LastPoint.GetIsRecoveryPoint() { // The job has failed, and its next attempt resumes from that.
+				p.replicas.AddClaimedPoint(transaction, task, report.LastPoint, cellName)
+				lifecycle.RewindProgress(now, task)
+			}
 			return p.committer.CommitResult(transaction, commit.EmptyResult)
 		}
 		return p.restartFromClaim(transaction, task, cellName, report)

@@ -2,6 +2,7 @@ package planner_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/kobalt-orbital/umbra/internal/base/require"
@@ -71,17 +72,21 @@ func TestLostClaimOfAPartnerKeepsTheResultOfARolledBackCell(t *testing.T) {
 }
 
 func TestClaimFromAnObsoletePointKeepsItsLastPoint(t *testing.T) {
-	g := newGapTest(t, 2)
-	g.report(&pb.Report{Cell: "p0-c0", Kind: &pb.Report_Checkpoint{Checkpoint: g.newPoint(1, 11, "p0-c0")}}, pb.Refusal_REFUSAL_NONE)
-	g.enterGap()
-	g.endGap()
-	g.returnCell(g.getPartner(), &pb.ContactReport{})
-	claim := g.newResetClaim()
-	claim.LastPoint = g.newPoint(2, 50, "p0-c0")
+	for name, hasFailed := range map[string]bool{"running": false, "failed": true} {
+		t.Run(name, func(t *testing.T) {
+			g := newGapTest(t, 2)
+			g.report(&pb.Report{Cell: "p0-c0", Kind: &pb.Report_Checkpoint{Checkpoint: g.newPoint(1, 11, "p0-c0")}}, pb.Refusal_REFUSAL_NONE)
+			g.enterGap()
+			g.endGap()
+			g.returnCell(g.getPartner(), &pb.ContactReport{})
+			claim := g.newResetClaim()
+			claim.LastPoint, claim.HasJobEnded = g.newPoint(2, 50, "p0-c0"), hasFailed
 
-	g.returnCell("p0-c0", &pb.ContactReport{Claims: []*pb.ClaimReport{claim}})
+			g.returnCell("p0-c0", &pb.ContactReport{Claims: []*pb.ClaimReport{claim}})
 
-	g.expectResumePoint(50)
+			g.expectResumePoint(50)
+		})
+	}
 }
 
 func TestRetainedClaimIsNotTakenForAResult(t *testing.T) {
@@ -277,4 +282,39 @@ func TestTaskAwaitsTheAnswerOfALostCellThatReturnsWithAFaultyDisk(t *testing.T) 
 	d.advance(10 * second)
 
 	d.expectCollecting(id)
+}
+
+func TestResultOfARolledBackCellPrecedesAJobOnItsPartner(t *testing.T) {
+	g := newGapTest(t, 2)
+	g.enterGap()
+	g.endGap()
+	result := g.newResetClaim()
+	result.HasJobEnded = true
+	g.returnCell("p0-c0", &pb.ContactReport{Ended: []*pb.Instance{{TaskId: g.dispatched.Id, Epoch: 2}}, Claims: []*pb.ClaimReport{result}})
+
+	g.returnPartnerWithJob()
+
+	var violation error
+	if task := g.getTask(); !ledger.HasJobExited(task) {
+		violation = fmt.Errorf("the job runs on %s under epoch=%d, expected the result of p0-c0", task.Cell, task.Epoch)
+	}
+	require.ExpectedFailure(t, "late-report-loses-work", violation)
+}
+
+func TestPartnerDeliversTheResultOfAProcessThatWasReplaced(t *testing.T) {
+	g := newGapTest(t, 2)
+	g.enterGap()
+	g.endGap()
+	g.returnCell(g.getPartner(), &pb.ContactReport{})
+	g.register("p0-c0", 2, 2)
+	offer := g.newClaim(3)
+	offer.Claim.ResumePoint, offer.Claim.HasResult, offer.HasJobEnded = nil, true, true
+
+	g.planner.Execute(g.now, &pb.Command{Kind: &pb.Command_Report{Report: &pb.Report{Cell: g.getPartner(), Kind: &pb.Report_Claim{Claim: offer}}}})
+
+	var violation error
+	if task := g.getTask(); !ledger.HasJobExited(task) {
+		violation = fmt.Errorf("the job runs again under epoch=%d, expected the result that its partner has", task.Epoch)
+	}
+	require.ExpectedFailure(t, "late-report-loses-work", violation)
 }
