@@ -11,7 +11,7 @@ import (
 
 // A failing cell prefers other platforms, where its handoffs are acknowledged and cross its backplane once.
 // If those moves fail, or fall far behind the backplane's rate, its jobs go to its neighbors instead.
-// If the crosslink is planned to be slower than the backplane, each job takes the link on which it leaves first, which keeps both busy.
+// If the crosslink is planned to be slower than the backplane, each job takes the link on which it leaves first.
 
 const (
 	// The moves over a crosslink may take crosslinkGraceTime milliseconds, and slowLinkFactor times their time on the backplane.
@@ -71,16 +71,15 @@ func countNeighborCopies(task *ledgerpb.Task) int {
 	return ledger.RequiredCopies - 1
 }
 
-// isBackplaneFaster reports whether the task's whole state takes less time to its neighbors than
-// what another platform lacks of it takes on the crosslink, both by itself and behind the moves of pipeline.
+// isBackplaneFaster reports whether the task's whole state takes less time to its neighbors than what another
+// platform lacks of it takes on the crosslink, and gains more than crosslinkTolerance behind the moves of pipeline.
 func (m *Manager) isBackplaneFaster(task *ledgerpb.Task, pipeline Pipeline) bool {
 	getTime := func(byteCount, bytesPerSecond int64) float64 {
 		return float64(byteCount) * 1000 / float64(bytesPerSecond)
 	}
 	crosslinkTime := getTime(m.EstimateMoveBytes(task), pipeline.crosslinkRate)
 	backplaneTime := getTime(ledger.EstimateStateBytes(task), pipeline.backplaneRate) * float64(countNeighborCopies(task))
-	crosslinkWait, backplaneWait := getTime(pipeline.crosslinkBytes, pipeline.crosslinkRate), getTime(pipeline.ByteCount+pipeline.forwardedBytes, pipeline.backplaneRate)
-	return backplaneTime < crosslinkTime && backplaneWait+backplaneTime+crosslinkTolerance < crosslinkWait+crosslinkTime
+	return backplaneTime < crosslinkTime && backplaneTime+crosslinkTolerance < getTime(pipeline.crosslinkBytes, pipeline.crosslinkRate)+crosslinkTime
 }
 
 // listFasterReceivers returns the neighbors that can take the task's handoff, if its failing cell must avoid the crosslink or is faster without it.

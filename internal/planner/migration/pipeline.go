@@ -20,16 +20,14 @@ const (
 	fullLinkPercent  = 200
 	// A copy ages while it waits for the link. So a job may rewrite at most one part in staleShareDivisor of its state meanwhile.
 	staleShareDivisor = 32
-	// Moves get about one part in crosslinkShareDivisor of a crosslink that is the bottleneck, since the traffic of their receivers does not yield.
-	crosslinkShareDivisor = 2
 )
 
 // Pipeline summarizes the moves out of one platform.
 type Pipeline struct {
 	moveCount                int
 	ByteCount, backplaneRate int64
-	// Of ByteCount, crosslinkBytes leave the platform, and forwardedBytes cross its backplane again to a second neighbor.
-	crosslinkBytes, forwardedBytes, crosslinkRate int64
+	// Of ByteCount, crosslinkBytes leave the platform.
+	crosslinkBytes, crosslinkRate int64
 	// linkPercents holds the share of the link that each first receiver's chain has heat for, and linkPercent their sum.
 	linkPercents map[string]int64
 	linkPercent  int64
@@ -40,9 +38,6 @@ func (m *Manager) MeasurePipeline(now int64, cellName string) Pipeline {
 	platform := m.replicas.FindPlatformOf(cellName)
 	ids := platform.SenderIDs
 	total := Pipeline{moveCount: len(ids), backplaneRate: platform.GetBackplaneRate(), crosslinkRate: platform.GetCrosslinkRate(now)}
-	if total.crosslinkRate < total.backplaneRate {
-		total.crosslinkRate = max(1, total.crosslinkRate/crosslinkShareDivisor)
-	}
 	if len(ids) > 0 {
 		total.linkPercents = make(map[string]int64, len(ids))
 	}
@@ -51,8 +46,6 @@ func (m *Manager) MeasurePipeline(now int64, cellName string) Pipeline {
 		byteCount := m.EstimateMoveBytes(task)
 		if total.ByteCount += byteCount; m.replicas.CrossesCrosslink(task) {
 			total.crosslinkBytes += byteCount
-		} else if len(task.Move.Chain) > 1 {
-			total.forwardedBytes += byteCount
 		}
 		if now < task.Move.StartedAt+task.Spec.StopGracePeriod && m.isSignalledForMaintenance(now, task) {
 			total.moveCount--
