@@ -58,6 +58,12 @@ In the evaluator, with the fixes of the first 16 rows, 16 `contacts` scenarios w
   Adopting that result at once would instead void the partner's. The fix needs that record, or a holder of the other branch; neither was tried.
 - Fleet 87001292. A second process takes a cell's identity in a gap, and its job restarts. The first process then offers its result to the partner, which had reported nothing.
 
+**Open,** as `stop-overtakes-point`. Both lose a point, and no result.
+
+- Eviction 88002038. A stopping task is fenced in a gap. A heartbeat of the old session ends its wait, 30 ms before the answer with the point.
+- Fleet 88002589. The answer to a suspension has no point. The task then collects instead of being rejected, which ends the instance, and an update gives it time to resume.
+  Adding the point is not enough: the planner would take the later acknowledgement of that version for a repetition.
+
 **Not fixed.** In gap seed 85000500, a rolled-back cell ran a job again from nothing, beside an acknowledged checkpoint without outputs. The ledger refused that result, as P3 requires, and rejected the task.
 The check excuses another branch only if its outputs show it, so it reports this, and was left as it is. It is the known issue `rollback-voids-result`.
 So is gap seed 86000917, in which a rolled-back cell used the grant of an attempt whose failure the ledger had recorded.

@@ -79,3 +79,21 @@ func TestRejectionAwaitsAnUnreachableCellWhoseGapIsShortened(t *testing.T) {
 
 	expectEqual(t, "whether the task collects a result", ledger.IsCollecting(s.tasks["job"]), true)
 }
+
+func TestFencedTaskAwaitsTheAnswerToItsStop(t *testing.T) {
+	s := newShardBeforeGap(t)
+	s.hasManualExits, s.hasManualStops = true, true
+	s.submit("job", 100, minute, 200*second, withoutSuspension)
+	s.advance(19_900)
+	s.register("p1-c0", &pb.Agent{DiskId: 1, BootId: 1, StorageBytes: 1 << 40, MemoryBytes: 1 << 30})
+	s.publish("p1-c0", 2000)
+	s.silentCells = map[string]bool{"p0-c0": true}
+	s.publish("p0-c0", 200)
+	s.advance(2 * second)
+	s.expectStatus("job", pb.Status_STATUS_PENDING)
+
+	s.silentCells = nil
+	s.advance(second)
+
+	require.ExpectedFailure(t, "stop-overtakes-point", s.checkStatus("job", pb.Status_STATUS_PENDING))
+}
