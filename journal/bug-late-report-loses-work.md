@@ -43,6 +43,7 @@ Sweeps kept finding about one such seed in 600. They had the causes below, in th
 | A repeated registration connected a cell that awaited a partner, which was then replaced. | Pipelines 86000062 | The cell stays unreachable. | `TestRepeatedRegistrationConnectsNoCellThatAwaitsAPartner` |
 | A lost cell returned with a stalled disk, and its collecting task was rejected before it could answer. | Ground 86002384 | The task waits as for a reported result. | `TestTaskAwaitsTheAnswerOfALostCellThatReturnsWithAFaultyDisk` |
 | A new link plan made an unreachable cell's last heartbeat look recent, so a rejection did not await its answer to a stop. | Pipelines 86000071 | A rejection awaits any cell that is not connected. | `TestRejectionAwaitsAnUnreachableCellWhoseGapIsShortened` |
+| The same with a cell that was connected again, and had never learned that its job was deferred. | Eviction 88002505 | On any link, a rejection awaits a cell that has acknowledged nothing since the deferral. | `TestRejectionAwaitsAnExitThatASlowLinkMayBeCarrying` |
 
 **Not chosen.** A fence that counts as unanswered until a heartbeat echoes a later time. It delays every recall by up to a second, needs a new field, and keeps no stage. A stop takes one round trip and 100 ms, and needs no new state.
 

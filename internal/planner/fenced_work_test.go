@@ -288,6 +288,7 @@ func TestRejectionAwaitsAnExitThatASlowLinkMayBeCarrying(t *testing.T) {
 		isAwaited, hasExit bool
 	}{
 		"exit in transit":        {link: liveness.LinkStatus{Allowance: 2 * second, Lag: 20 * second}, isAwaited: true, hasExit: true},
+		"exit on a fast link":    {link: liveness.LinkStatus{Lag: 20 * second}, isAwaited: true, hasExit: true},
 		"no exit in transit":     {link: liveness.LinkStatus{Allowance: 2 * second, Lag: 20 * second}, isAwaited: true},
 		"acknowledged the pause": {link: liveness.LinkStatus{Allowance: 2 * second, Lag: second}},
 	} {

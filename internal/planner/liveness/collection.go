@@ -162,7 +162,8 @@ func (m *Monitor) awaitResult(now int64, old, task *ledgerpb.Task) {
 // mayHaveExitInTransit reports whether the cell of fenced has acknowledged nothing since the job of old was to stop, so that its link may still be carrying the job's end.
 // Heartbeats then keep the cell connected, although they are as late as that report. The rejection of a started task before RejectionMargin follows the cell's report of a stop.
 func (m *Monitor) mayHaveExitInTransit(now int64, old *ledgerpb.Task, fenced *ledgerpb.FencedInstance) bool {
-	isInDoubt := m.HasSlowLink(fenced.Cell) || !lifecycle.IsConnected(m.state, fenced.Cell) && !isUnresolved(old)
+	hasMissedDeferral := !ledger.IsAccepting(old.Decision.Outcome) && !m.HasAcknowledged(now, fenced.Cell, old.Decision.DecidedAt)
+	isInDoubt := hasMissedDeferral || m.HasSlowLink(fenced.Cell) || !lifecycle.IsConnected(m.state, fenced.Cell) && !isUnresolved(old)
 	mayRun := !ledger.IsStarted(old) && now > fenced.StoppedAt ||
 		old.Cell == fenced.Cell && !ledger.HasJobExited(old) && now >= old.Spec.Deadline-lifecycle.RejectionMargin && isInDoubt
 	return mayRun && m.HasReported(now, fenced.Cell) && !m.HasAcknowledged(now, fenced.Cell, fenced.StoppedAt)
