@@ -49,6 +49,13 @@ The larger batch costs about 35 MB of buffers on a replica that has led such a c
 ## The publisher
 
 The simulator had at most 64 requests of 128 cells in flight, which is an eighth of 64,000 cells. A request has 8 platforms, so it waits for the slowest of 8 shards. While one shard stalls, its requests take every slot, and no other shard gets a limit.
-The stalls of 16 shards so add up, which fits servers that were half idle in a cut of 17 s. Real platforms each have their own publisher.
+The stalls of 16 shards so add up, which fits servers that were half idle in a cut of 17 s. With this and all other changes since, [it took 6.6 s](scale-100x.md#the-second-run). Real platforms each have their own publisher.
 
 The simulator can now have every cell in flight four times (`TestUnansweredPublicationsDelayNoOtherCell`), and it omits repeated forecasts on every route, as the example adapter does. A server converts such a forecast once.
+
+## Submissions in a ramp
+
+Submissions had up to a third of the loop in the first second of a cut. When a ramp's steps overlap, the queue of publications never empties, so the whole ramp counted as one cut, and submissions got 1 ms of each turn.
+They now keep their third until a publication has waited for 1.5 s (`TestSubmissionsShareTheLoopThroughoutARampWhoseStepsOverlap`). The shard then skips steps instead. A flood can delay a cut by 0.5 s, where it was 0.33.
+
+With 1,600 cells and all processes on two cores of an overloaded host, two phases of a ramp decided 66 and 198 of 2,500 requests a second before, and 877 and 679 after. Those are single runs, and both had late publications.

@@ -36,7 +36,7 @@ An earlier allocation ran f2fb0bed: 2.01 and 1.70 s in one run, and 3.7 s in one
 
 **Only the second design meets 1 s.** We did not adopt it. It only renames the moment at which the cut counts as committed: the jobs' records follow no sooner, and cost more.
 Until they do, each read, watch and schedule must compute a trim that takes longer than the first design's whole serial part, and a watch must show records that no transaction has.
-Agents already enforce the limit by the same ranks. It remains the way to a cut whose cost does not grow with the jobs.
+Agents already enforce the limit by the same ranks. It looked like the way to a cut whose cost does not grow with the jobs, but [P1 and watches need the same records](limit-only-cut.md).
 
 ## What the first design changed
 

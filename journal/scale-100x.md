@@ -66,3 +66,35 @@ Until then a fleet of this size needs smaller shards, on servers with cores of t
 Two causes of the first result have since been found on one machine, and both were in the simulator: [its meter](bug-meter-outlasts-lease.md), and [its 64 publications in flight](limit-only-cut.md#the-publisher), each of which waited for the slowest of 8 shards.
 Neither shows with one shard on one host. **With both fixed, does every promise hold on the same 26 machines in a cut, in a ramp at 40,000 requests/s, and when a server is lost during that ramp? Does the cut take 2 s?**
 A smaller cluster cannot answer it, for the reasons above.
+
+### The run
+
+One run at cef47f95, with the same commands, but phases of 35 s. The machines were held for 17 minutes. In the ramp, their hosts withheld 0% to 48% of a server's CPU time, and up to 61% for 2 s.
+The first run was of 0.3.0, so the differences include two releases of other changes.
+
+| Phase | Unanswered; before | p50 and p99 of the decided, ms; before | The slowest publication, s; before |
+| --- | --- | --- | --- |
+| Fill, at 60,000 a second | 3%; 15% | 173, 22,600; 63, 11,000 | 2.6 |
+| The cut | None; none | 15, 2,094; 18, 698 | **6.6**; 16.8 |
+| Its restoration | | | 2.5; 3.6 |
+| 40,000 a second, without a change | None; none | 16, 111; 32, 1,361 | 0.2 |
+| The ramp, with a server killed after 38 s | **11%**; 30% | 134, 12,500; 291, 11,500 | **57**; 32.5 |
+| 40,000 a second without that server, after the ramp | **1.5%**; 35% | 35, 14,400; 311, 27,000 | 1.6; 0.7 |
+
+The check of 110,111 tasks and every cell found **no metered sample and no reservation over a limit, and 10,306 late publications.** There were 4,482 before, when only 64 could be in flight.
+
+**The answer is still no.** P2's bound on publications does not hold, in the cut or in the ramp.
+
+- **The ramp's late publications came almost all from one shard,** to judge by the simulator's warnings and by eight cells whose records we read. Two cells of shard 15 got a record only every 8 to 9 s. Five of six cells on other shards waited at most 3.5 s, and one 6.4 s.
+  That shard's first leader lost 46% of its CPU time to its host, had 10 to 20 runnable threads, and gave its loop 2.3 s of a profile of 10 s. Its two followers' loops took 5.9 s, and the garbage collector 4.9 s.
+  Leadership then moved to a server that led another shard too, and the gaps returned.
+- **57 s is not the age of a limit in the ledger.** A server gives up on a shard after 3 s, and the simulator then sends all 128 cells again. While a pass takes 8 s no attempt is answered, although each commits. Those repeats also add to the load of the other shards.
+- **In the cut,** a leader lost its office to a timeout of 150 ms. In two servers' profiles, planning had 15% of the CPU time, the followers' work about 20%, and the garbage collector over 20%.
+- **The lost server's shard** had a new leader after about 1.3 s. The server was killed during the ramp, as planned, but just as the load's third phase ended. The fourth began only 150 s later, apparently because the benchmark's listing of all cells took that long.
+  So the loss of a server **under load** in a ramp has still not been run.
+
+In this build, submissions also [got a share of the loop](limit-only-cut.md#submissions-in-a-ramp) throughout a ramp. We do not know what that, or the larger batches, did to shard 15.
+
+### What to try next
+
+A leader that cannot keep up should hand over to a server with spare CPU time, and its followers' loops should yield to it. A publisher should repeat only the cells of the shard that did not answer. Smaller shards on the same machines were not tried.
