@@ -45,7 +45,7 @@ the simulation and the planner's tests check at each call (`preemption.VerifiesS
 
 **The planner spent the first gain.** It measures its load in records read. Without those reads a leader of 640 cells counted as idle at 40% of a core, and began its optional searches.
 On 48 cells those take a tenth more time, for a goodput of 0.730 and 0.738 against 0.751 and 0.739 without. Any change of the order of events moves that figure by 0.01.
-Two steps of a cell's timelines now cost one unit, which restores about the earlier count. A unit is still nearer to 1 µs than to the 0.5 µs that `busyCostRate` assumes.
+Two steps of a cell's timelines now cost one unit, which by our estimate restores the earlier count.
 
 ## Tried and removed
 
@@ -58,7 +58,7 @@ Two steps of a cell's timelines now cost one unit, which restores about the earl
 ## What stands in the way
 
 With huge pages, the large replay took 84 µs a transaction before the policy changes of the same day, at 3,700 transactions a second. Those changes
-lowered the transactions a task by an eighth and added searches, so the small runs ended at 140, 117 and 112 µs, or 35% of the earlier time a task.
+lowered the transactions a task by an eighth and added searches, so the small runs ended at 140, 121 and 112 µs, or 35% of the earlier time a task.
 
 A real leader took 200 µs and was 61% busy, in five profiles of a run with the first three changes, on a host that lost 24% to steal and ran 640 agents. Its loop was:
 
