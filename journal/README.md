@@ -145,6 +145,7 @@ that the code had when they were written. Packages are below `internal/`, except
 | A restored task waits for the cells' inventories | [restored-outputs](restored-outputs.md) | `planner/replication` | Current |
 | Replicas and fencing | [replicas-and-fencing](replicas-and-fencing.md) | `ledger`, `planner/replication` | Current |
 | Keeping the source's link full | [evacuation](evacuation.md) | `planner/migration` | Partly superseded by [state-first](state-first.md) |
+| Why evacuations waited under load | [loaded-evacuation](loaded-evacuation.md) | `agent/core`, `planner/migration` | Current |
 | One copy, one queue and short pauses | [state-first](state-first.md) | `planner/migration` | Current |
 | Compression, chunking and erasure codes | [fewer-bytes](fewer-bytes.md) | `checkpoint` | Partly superseded by [deltas](deltas.md) |
 | Deltas, realigned chunks and byte planes, beside rsync, restic and borg | [deltas](deltas.md) | `checkpoint` | Current |
