@@ -751,3 +751,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | The leader crashed on a stage that an evacuation had just recalled | [bug-evacuation-of-recalled-stage](bug-evacuation-of-recalled-stage.md) |
 | A stage was postponed past the time at which its consumers needed it | [bug-stage-ignores-needed-by](bug-stage-ignores-needed-by.md) |
 | A stage avoided the only free cell | [bug-stage-avoids-only-free-cell](bug-stage-avoids-only-free-cell.md) |
+| A shifted window repeated its decision's version | [bug-shifted-window-repeats-version](bug-shifted-window-repeats-version.md) |

@@ -106,17 +106,21 @@ func (c *Reconciler) reserveSaves(cell *ledger.Cell, transaction *ledgerpb.Trans
 			// Only beside a revised instance does the ledger admit a window that waits for a footprint.
 			revisions = append(revisions, lifecycle.CopyTask(task))
 		}
-		addRevisions(transaction, revisions)
+		addRevisions(transaction, revisions, r.state.Task)
 		return c.allotCell(cell, transaction)
 	}
 	return r
 }
 
 // addRevisions adds revisions to transaction. If that already has a record of the task, which is then a window, it changes that record, which the caller's reply shares.
-func addRevisions(transaction *ledgerpb.Transaction, revisions []*ledgerpb.Task) {
+// getCommitted returns the ledger's record of a task, or nil.
+func addRevisions(transaction *ledgerpb.Transaction, revisions []*ledgerpb.Task, getCommitted func(id uint64) *ledgerpb.Task) {
 	for _, revision := range revisions {
 		if task := findTask(transaction.Tasks, revision.Id); task != nil {
-			revision.Decision.Version, revision.Decision.Verdict = task.Decision.Version, task.Decision.Verdict
+			if task.Decision.Version != getCommitted(task.Id).GetDecision().GetVersion() {
+				// The revision replaces the transaction's own decision.
+				revision.Decision.Version, revision.Decision.Verdict = task.Decision.Version, task.Decision.Verdict
+			}
 			task.Reservation, task.StorageCells, task.Decision = revision.Reservation, revision.StorageCells, revision.Decision
 		} else {
 			transaction.Tasks = append(transaction.Tasks, revision)
