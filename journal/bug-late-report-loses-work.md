@@ -29,7 +29,7 @@ Sweeps kept finding about one such seed in 600. They had the causes below, in th
 | A step of the clocks by an hour used up the 5 minutes for a lost cell. | Fleet 81000168 | `Cell.lost_at` follows the step. | `TestClockStepDoesNotEndTheWaitForALostCell` |
 | A registration lists claims like results. The task collected from a cell that had none, and then forgot its fence, and with it the partner's result. | Several of the first row | Only the contact report starts a collection. | `TestRetainedClaimIsNotTakenForAResult` |
 | A deadline was extended during a wait, which kept the bound of the old slack. | Fleet 82001047 | An update restarts the wait. | `TestLaterDeadlineProlongsTheWaitForALostCell` |
-| The third fix let a stage be unblocked between its cell's registration, whose point was refused, and its release. | Fleet 82000083 | The release repeats the point. | `TestReleaseOfALostInstanceHasItsLastPoint`, `TestReleaseRecordsThePointOfALostInstance` |
+| The third fix let a stage be unblocked between its cell's registration, whose point was refused, and its release. | Fleet 82000083; pipelines 82000467, 82001147, 82001348 | The release repeats the point. | `TestReleaseOfALostInstanceHasItsLastPoint`, `TestReleaseRecordsThePointOfALostInstance` |
 | A quarantined cell was fenced while it was connected, and the task was rejected while a slow link carried the job's end. | Pipelines 82001019 | The rejection of a waiting task asks a cell that has acknowledged nothing since the fence. | `TestRejectionAwaitsACellThatHasNotAcknowledgedTheFence` |
 | The source's claim had to wait for its partner, whose lost claim then fenced it. The agent dropped it together with its point. | Fleet 83000480 | A claim that is fenced without an answer is reported once more. | `TestClaimThatIsFencedWhileItWaitsIsReportedAgain` |
 | The wait for an early point had ended when its cell registered with a later one, which was dropped at once. | Gaps 83001866 | A new point restarts the wait, which also lasts as long as that of the fence. | `TestPointIsKeptWhileItsTaskWaitsForLaterWork` |
@@ -55,7 +55,7 @@ In the evaluator, with the fixes of the first 16 rows, 16 `contacts` scenarios w
 
 **Open,** as `late-report-loses-work`. Both need two instances of one cell, and cost a second run.
 
-- Fleet 87001676. A source hands a job off, is rolled back, and finishes it. The partner's claim is adopted, because the ledger does not record that the source's waiting claim has a result.
+- Fleet 87001676 and pipelines 7700386. A source hands a job off, is rolled back, and finishes it. The partner's claim is adopted, because the ledger does not record that the source's waiting claim has a result.
   Adopting that result at once would instead void the partner's. The fix needs that record, or a holder of the other branch; neither was tried.
 - Fleet 87001292. A second process takes a cell's identity in a gap, and its job restarts. The first process then offers its result to the partner, which had reported nothing.
 
@@ -67,7 +67,7 @@ In the evaluator, with the fixes of the first 16 rows, 16 `contacts` scenarios w
 
 **Not fixed.** In gap seed 85000500, a rolled-back cell ran a job again from nothing, beside an acknowledged checkpoint without outputs. The ledger refused that result, as P3 requires, and rejected the task.
 The check excuses another branch only if its outputs show it, so it reports this, and was left as it is. It is the known issue `rollback-voids-result`.
-So is gap seed 86000917, in which a rolled-back cell used the grant of an attempt whose failure the ledger had recorded.
+So are gap seed 89001226, which `checkResult` reports, and gap seed 86000917, in which a rolled-back cell used the grant of an attempt whose failure the ledger had recorded.
 In pipeline seed 85000323, the ledger's time jumped by an hour without a recorded step, which ended the wait for a lost cell. That is a case of `majority-clock-error`.
 
 **A wrong check.** Gap seed 81000330 reported that a replica's ledger had diverged. That was a deposed leader with one uncommitted transaction, and so with the same sequence as the committed history.
@@ -76,3 +76,19 @@ The comparison now waits until a replica has none.
 Gap seed 84001809 reported a point that was not of the last instance. The check had taken the instance with which a partner delivers an offered result for one that ran the job. It now skips that, as `checkCollection` and the audit do.
 
 `checkResult` judged the loss of an ended job in the transaction that registers a new agent. That of a dispatch now comes with the release, where the check applies too.
+
+## Sweeps
+
+Each row ran on the build of its time, so no single build has passed 20,000 seeds of a workload. Every failing seed is named above. The cells give seeds and failures.
+
+| First seed | Gaps | Fleet | Eviction | Ground | Pipelines |
+| --- | --- | --- | --- | --- | --- |
+| 81000000, before the fixes | 2,000: 2 | 2,000: 5 | 2,000: 3 | 2,000: 3 | |
+| 82000000 | 1,500: 0 | 1,500: 2 | | | 1,500: 4 |
+| 83000000 | 2,500: 2 | 2,500: 2 | 2,500: 0 | 2,500: 1 | |
+| 84000000 | 2,000: 1 | | | | |
+| 85000000 | 3,000: 1 | 3,000: 0 | 3,000: 1 | 3,000: 0 | 500: 2 |
+| 86000000 | 3,000: 1 | 3,000: 0 | 3,000: 0 | 3,000: 2 | 500: 2 |
+| 87000000 | 3,000: 0 | 3,000: 2 | | | |
+| 88000000 | 3,000: 1 | 3,000: 1 | 3,000: 2 | 3,000: 0 | 500: 0 |
+| 89000000, with all fixes | 1,500: 1 | 1,500: 0 | 1,500: 0 | 1,500: 0 | 500: 0 |
