@@ -752,3 +752,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A stage was postponed past the time at which its consumers needed it | [bug-stage-ignores-needed-by](bug-stage-ignores-needed-by.md) |
 | A stage avoided the only free cell | [bug-stage-avoids-only-free-cell](bug-stage-avoids-only-free-cell.md) |
 | A shifted window repeated its decision's version | [bug-shifted-window-repeats-version](bug-shifted-window-repeats-version.md) |
+| Sweeps of the workloads with a restore | [restore-sweeps](restore-sweeps.md) |

@@ -46,3 +46,17 @@ func TestRestoreKeepsAnAcknowledgedVersionWhoseOtherHoldersWereRolledBack(t *tes
 
 	expectEqual(t, "committed outputs", s.tasks["job"].Checkpoint.GetOutputCount(), 2)
 }
+
+func TestRestoreKeepsTheOnlyCopyOfACancelledTasksCheckpoint(t *testing.T) {
+	s, task := newRestoredShard(t, 1)
+	checkpoint := withAncestry(newStoredCheckpoint(task, 1, 1, 0), 1, nil)
+	notice := &pb.TaskNotice{TaskId: task.Id, RequestDigest: ledger.DigestRequest(task), Sequence: task.Id + 100, Epoch: 1, LastVersion: &pb.Content{Epoch: 1, Sequence: 1}}
+
+	s.sendInventory(restoredCells[0], &pb.InventoryReport{Versions: []*pb.StoredVersion{checkpoint}, Notices: []*pb.TaskNotice{notice}})
+	for _, cell := range restoredCells[1:] {
+		s.sendInventory(cell, &pb.InventoryReport{})
+	}
+
+	s.expectStatus("job", pb.Status_STATUS_CANCELLED)
+	expectEqual(t, "sequence of the checkpoint", s.tasks["job"].Checkpoint.GetContent().GetSequence(), 1)
+}

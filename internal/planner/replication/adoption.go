@@ -213,7 +213,8 @@ func (m *Manager) chooseCheckpoint(task *ledgerpb.Task, candidates []*ledgerpb.L
 		}
 	}
 	requiredCopies, _ := m.state.CountRequiredCopies()
-	if countCopies(chosen) == 1 && requiredCopies > 1 && !ledger.HasData(task.Checkpoint.GetContent()) && m.canBePoint(chosen, task.Checkpoint) {
+	// A cancellation would discard a recovery point.
+	if countCopies(chosen) == 1 && requiredCopies > 1 && m.findCancellation(task) == nil && !ledger.HasData(task.Checkpoint.GetContent()) && m.canBePoint(chosen, task.Checkpoint) {
 		return nil
 	}
 	return chosen

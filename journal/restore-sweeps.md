@@ -1,0 +1,26 @@
+# Sweeps of the workloads with a restore
+
+The aim is 20,000 new seeds of each workload without a lost result or a broken chain. **It was missed:** 8,000 of each ran at 3e08a392, from seed 92000000, and 11 restore seeds failed.
+None of those eleven lost an acknowledged version or broke a chain. For comparison, 3,815 restore seeds at 55d6251e, from 81000000, had 20 failures, and 91 further losses that the checker only counted.
+
+| Workload | Seeds | Cause |
+| --- | --- | --- |
+| Restore | 92000952, 92002429 | By their messages, a failure from before a rollback prevails over the success after it: `restore-discards-unreplicated-work` |
+| Restore | 92000787, 92003936, 92004607, 92007930 | A disk was rolled back after its inventory: `restore-misses-rolled-back-work` |
+| Restore | 92002632, 92003483 | A task without data ran again: `restore-forgets-later-work` |
+| Restore | 92000087 | A stage was rejected, since its producer was cancelled during the restore. That is right, but the checker lacks the stage's lost dispatch |
+| Restore | 92003140 | A stage resumed without a dependency whose failure it had tolerated, as documented. The checker does not see that failure. Seed 91002414 was traced for this |
+| Restore | 92004868 | A stage's result was lost under an epoch from before the restore. Not traced |
+| Contention | 92004845 | A cancelled task lost its acknowledged checkpoint, which had one copy and no output, since the restore made it a point. Fixed afterwards (`TestRestoreKeepsTheOnlyCopyOfACancelledTasksCheckpoint`) |
+| Contention | 92006198 | A preemption for a window that already had its power. Not traced |
+| Contention | 92000430, 92003144, 92005628, 92006728 | The rule on save time: `contention-loses-save` |
+| Save | 92000025, 92000416, 92001062, 92001063, 92001068, 92001249, 92001273, 92001848, 92002209, 92002599, 92003749, 92003765, 92004238, 92004253, 92004650, 92004725, 92004974, 92005175, 92005299, 92005340, 92005664, 92005886, 92005984, 92006041, 92006074, 92006432, 92006891, 92007035, 92007138, 92007184, 92007409 | The same |
+| Save | 92001898, 92001936, 92003611, 92004692, 92007555 | The rule on power waits: `move-skips-power-wait` |
+
+That is 36 of 8,000 save seeds, against 7 of 4,000 other seeds at 55d6251e.
+
+**Failures of earlier commits that these seeds did not show.**
+
+- About one restore seed in 3,000 rolls back every disk with an acknowledged version, as 81000117, 81000183, 85003542, 90000071 and 90006807 did. No restore can return that version. The rule still fails, and now names the disks that have it.
+- Restore seeds 82005143 and 90002413 lost the point of a stage: `restore-discards-stage-point`.
+- In contention seed 91002916, which has no restore, the ledger refuses a transaction of the planner, also at 3e08a392. At af1629ec, contention seed 91001503 broke the rule on renewed windows, and save seed 91000005 that on rank. None was traced.
