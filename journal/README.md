@@ -304,6 +304,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A maintenance got a job rejected that would have ended before it | [bug-maintenance-rejects-earlier-job](bug-maintenance-rejects-earlier-job.md) |
 | An image's LD_PRELOAD broke every `umbra job` command | [bug-preload-breaks-job-commands](bug-preload-breaks-job-commands.md) |
 | A revoked agent blocked the rotation of the authority | [bug-revoked-agent-blocks-rotation](bug-revoked-agent-blocks-rotation.md) |
+| A window after a maintenance started on a lost cell | [bug-window-starts-on-lost-cell](bug-window-starts-on-lost-cell.md) |
 | A stopped job kept its decision while its cell's answer waited | [bug-saturated-leader-delays-stop](bug-saturated-leader-delays-stop.md) |
 | A report counted other platforms' gaps in a cut's acknowledgement | [bug-cut-acknowledgement-counts-other-gaps](bug-cut-acknowledgement-counts-other-gaps.md) |
 | A short cut suspended a job for the rest of its evacuation | [bug-short-cut-stalls-moving-job](bug-short-cut-stalls-moving-job.md) |

@@ -17,7 +17,7 @@ None of those eleven lost an acknowledged version or broke a chain. For comparis
 | Save | 92000025, 92000416, 92001062, 92001063, 92001068, 92001249, 92001273, 92001848, 92002209, 92002599, 92003749, 92003765, 92004238, 92004253, 92004650, 92004725, 92004974, 92005175, 92005299, 92005340, 92005664, 92005886, 92005984, 92006041, 92006074, 92006432, 92006891, 92007035, 92007138, 92007184, 92007409 | The same |
 | Save | 92001898, 92001936, 92003611, 92004692, 92007555 | The rule on power waits: `move-skips-power-wait` |
 
-That is 36 of 8,000 save seeds, against 7 of 4,000 other seeds at 55d6251e.
+That is 36 of 8,000 save seeds, against 7 of 4,000 other seeds at 55d6251e. The seeds explain the difference: of the first 4,000 of these, 14 fail at 55d6251e, 14 at 83129770 and 15 at 1fc6a54d.
 
 **Failures of earlier commits that these seeds did not show.**
 

@@ -356,7 +356,7 @@ func (p *Planner) checkStart(task *ledgerpb.Task) (lifecycle.Cause, bool) {
 		return cause, true
 	}
 	cell := p.fleet.cells.Get(task.Cell)
-	return p.checkHostInService(task, cell, cell.isSchedulable || lifecycle.KeepsWindow(cell.Record, task))
+	return p.checkHostInService(task, cell, cell.isSchedulable || lifecycle.KeepsWindow(cell.Record, task) && lifecycle.IsConnected(p.state, task.Cell))
 }
 
 // checkStartTime returns why it is too late to start the task's advance reservation, which budget contains. The shard may have had no leader when that began.

@@ -167,6 +167,20 @@ func TestContendedJobsKeepTheirSaves(t *testing.T) {
 	requireKnownViolation(t, WorkloadContention, 9505800, "contention-loses-save", "save time: epoch 1 on p0-c1 lost 1.5s")
 	requireKnownViolation(t, WorkloadContention, 9518060, "contention-loses-save", "save time: epoch 1 on p0-c1 lost 750ms")
 	requireKnownViolation(t, WorkloadContention, 9517721, "move-skips-power-wait", "power wait: the move of epoch 1 from p0-c1 discarded 750ms")
+	requireKnownViolation(t, WorkloadContention, 84001884, "contention-loses-save", "restarts: task 82 ")
+}
+
+func TestWindowAfterAMaintenanceDoesNotStartOnALostCell(t *testing.T) {
+	require.NoError(t, Run(WorkloadContention, 78001858, nil).Err)
+}
+
+func TestPreemptionFollowsNeedAndRank(t *testing.T) {
+	requireKnownViolation(t, WorkloadContention, 91001503, "window-preempts-again", "preempts task 174 on p0-c0 for a window that already had its power")
+	requireKnownViolation(t, WorkloadSaves, 91000005, "critical-task-loses-to-lower-rank", "only lower ranks held what a critical task needed")
+}
+
+func TestRestoreKeepsTheResultOfAStage(t *testing.T) {
+	requireKnownViolation(t, WorkloadRestores, 92004868, "restore-rejects-finished-stage", "p0-c0 has returned with the result that it saved under epoch 3")
 }
 
 func TestSeedReplaysExactly(t *testing.T) {

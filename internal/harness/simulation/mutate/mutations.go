@@ -57,7 +57,7 @@ func listMutations() []mutation {
 			{"planner/gap_stages.go", "if ledger.IsStarted(task) && isListed && !isOvertaken {", "if !ledger.IsFinished(task) && !isOvertaken {"},
 			{"ledger/stages.go", " && other.Epoch == producer.Epoch", ""},
 		}},
-		{name: "partner-report", edits: []edit{{"planner/claims.go", "cellName == old.Cell && p.liveness.AwaitsReport(", "false && p.liveness.AwaitsReport("}}},
+		{name: "partner-report", edits: []edit{{"planner/claims.go", "cellName == old.Cell && p.liveness.AwaitsPartnerReport(", "false && p.liveness.AwaitsPartnerReport("}}},
 		{name: "deadline-wake-up", edits: []edit{
 			{"planner/backlog.go", "p.setDeadlineTimer(w, p.backlog.planDeadlineTimer(w, task))", "p.setDeadlineTimer(w, Never)"},
 		}},
