@@ -145,3 +145,18 @@ The reviewer read the changes to the simulation, `internal/history` and `audit`,
 | --- | --- |
 | `restore-delays-pins` | Looser by itself: the test waits for a pin that it used to require at once. It still requires it before `finish`, and `TestNoShardReleasesAPinDuringARestore` requires that no deletion succeeds from the first call on. An input that goes before its pin on a shard that was not recovered is part of `restore-forgets-later-work`. |
 | `restore-reverts-platform-move` | Looser: the replacements give the agent a saved identity. The original test still fails, and is back with its known issue. |
+
+## After the speed work
+
+A tester who had written none of them compared the checks with 55d6251e. These are less strict, and have not been replaced:
+
+| Check | What it now allows |
+| --- | --- |
+| The ledger's `checkEpoch` | During a restore, a task of the backup without data may succeed without an instance, and needs no evidence. |
+| `checkFence` and `collectsLostInstance` | The collection of an instance from the lost history. `lostRevisions` also outlasts the restore. |
+| `result_checker.go` | Any stage whose dispatch awaits its partner counts as restarted by its agent. |
+| The simulator's meter | It drops a draw 4 s after a changed reading that the agent has not answered. |
+| A cut's `acknowledged_ms` | It ignores publications in other platforms' gaps, by their first cell alone. No promise depends on that figure. |
+
+Twelve seeds that were expected failures gave way to directed tests, and all twelve pass at 8e4c3c0e. The checks on work that a restore loses, on the grant of a collection and on reconciliations are stricter.
+Nobody has reviewed the moved coverage requirement for stages behind their producers, the buffered pipes of the transfer queue's tests, or the new aging in `TestSubmissionsShareTheLoopOnlyAtTheStartOfACut`.

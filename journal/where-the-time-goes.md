@@ -9,7 +9,7 @@ The run needs about 22 cores for 17 minutes. On a shared host its agents wait fo
 
 The scenario is `umbra scenario generate mission --duration 4h --time-divisor 15 --byte-divisor 200000 --seed 9101`: 404,070 requests in 16 minutes. The rates of its backplanes and crosslinks
 were then multiplied by 100, since handshakes and manifests do not shrink with the bytes. `umbra scenario run --cells-per-process 16` played it with three servers, TLS and fsync, and the cells' data in tmpfs.
-Each run had a fresh virtual machine of 32 cores and 64 GB, whose host withheld a varying share of the CPU time. Cells with GPUs divide a platform's process, so there are 325 agent processes.
+Each run had a fresh virtual machine of 32 cores and 64 GB, whose host withheld a varying share of the CPU time. Cells with GPUs divided a platform's process at first, so there were 325 agent processes, and later about 100.
 
 `go run -C bench ./phases` gives the phases from the history. CPU and run-queue times are from `/proc`, between 60 and 900 s, and the loop's shares from profiles of 20 s.
 
@@ -29,7 +29,7 @@ One run. Every promise held, and the goodput was 0.720.
 | **Evacuation:** until a job has a target | 169 | 225 | 541 | 702 | 718 | |
 | Until its pause | 166 | 1,560 | 3,696 | 10,088 | 10,761 | |
 | Until it has left | 170 | 2,205 | 4,995 | 10,192 | 10,860 | 500 to 700: the state over the backplane's rate |
-| Until it runs again | 166 | 2,323 | 5,158 | 16,652 | 19,319 | |
+| Until it has an instance again | 166 | 2,323 | 5,158 | 16,652 | 19,319 | |
 | **Contact:** until a cell is ready | 608 | 2,147 | 5,619 | 8,420 | 8,919 | 12: four round trips |
 | Until an exit of the gap is planned | 44,921 | 2,555 | 5,923 | 8,806 | 10,768 | 70: a platform's 1,200 exits at a follower's 58 µs |
 
@@ -51,6 +51,90 @@ so for the rest it waited for a core. Reports took 40% to 54% of it, ticks 27% t
 - The slowest requests name an artifact that was ingested on a platform out of contact. The runner sends those only once the ingest is acknowledged, which is the next contact.
 - 1,587 submissions were refused after a second in the leader's queue, and were sent again.
 - The cause of the slow evacuations and contacts is not visible in these figures. The wire was idle for nine tenths of an evacuation.
+
+## After it: 75c3b79c
+
+One run of the same file, on a machine that lost 1.4% to its host and was 39% idle. Every promise held, and the goodput was 0.787. The changes to the policy were developed partly on this seed, in the evaluator.
+
+| Phase, in ms | Count | Half | 90% | 99% | Last |
+| --- | --- | --- | --- | --- | --- |
+| **Request:** due until answered | 404,070 | 4.4 | 14 | 37 | 622,639 |
+| A stage waits for the answers to its dependencies | 72,150 | 8.7 | 20 | 144 | 622,635 |
+| Sent until planned | 404,070 | 0.4 | 3.8 | 15 | 167 |
+| Planned until answered | 404,070 | 2.7 | 5.0 | 12 | 99 |
+| **Exit** in contact, until planned | 233,410 | 51 | 161 | 858 | 15,021 |
+| **Cut:** until a cell's draw is within it | 112 | 1.9 | 3.5 | 3.5 | 3.5 |
+| Until committed, in contact | 80 | 40 | 63 | 69 | 69 |
+| **Evacuation:** until a job has a target | 162 | 48 | 181 | 214 | 214 |
+| Until its pause | 163 | 491 | 1,542 | 3,324 | 7,062 |
+| Until it has left | 167 | 896 | 1,766 | 4,426 | 7,104 |
+| Until it has an instance again | 163 | 980 | 2,020 | 4,452 | 7,187 |
+| **Contact:** until a cell is ready | 608 | 985 | 2,300 | 4,349 | 4,794 |
+| Until an exit of the gap is planned | 57,671 | 1,433 | 3,242 | 4,568 | 6,728 |
+
+| Role | Computing, cores | In the kernel | Waiting for a core, s a second | Writes, MB/s |
+| --- | --- | --- | --- | --- |
+| Agents | 7.3 | 3.7 | 11 | tmpfs |
+| Simulator | 2.5 | 1.7 | 2.7 | |
+| Leader | 1.6 | 0.6 | 0.7 | 27 |
+| A follower | 0.7 | 0.4 | 0.4 | 25 |
+| Runner | 1.0 | 0.24 | 0.5 | 1.1 |
+
+The loop had 69% to 81% of a core at about 3,150 transactions a second, which is 220 to 260 µs each, where a follower took 64 to 80. Reports fell to 15% to 19% of it, and `reconcileTransaction` to 5% to 11%.
+Ticks rose to 53% to 64%. A task cost 7.0 transactions and 3.4 decisions, against 6.1 and 3.3, and 13% more tasks succeeded. A replica writes 2.5 times as much, probably because a loop without a backlog makes smaller entries.
+
+A run in between, at b3d4752d, lost 24% to its host. It had a goodput of 0.735 and a p99 of 338 ms. It also had one silent slowdown (P1), whose history was not kept.
+
+### Each change's own gain
+
+The runs above have all changes at once. These entries measure each alone, on smaller fleets.
+
+| Entry | Largest gain |
+| --- | --- |
+| [Incremental reconciliation](incremental-reconciliation.md) | 280 to 349 µs a transaction became 103 to 122, in the evaluator on 48 cells |
+| [Goodput](mission-at-full-size-goodput.md), with where the rest goes | Six changes of 0.005 to 0.010 each |
+| [Evacuations](loaded-evacuation.md), with what they waited for | Each start of a job stopped its cell's reception for 1.2 s: 5.6 to 9.8 s became 2.1 to 3.3 |
+| [Agents](small-copies.md) | A third less CPU time, of which three fifths are the harness's |
+| [Large cuts](limit-only-cut.md) | 1.6 to 2.0 s became 1.2 to 1.8, on 6,400 cells |
+
+### Against 0.4.0
+
+The first 270 s of the fresh seed 9203, which have about 600 requests/s, alternately on one machine of 32 cores. 0.4.0 had a patch for its link emulator's leak. cef47f95 lacks the later changes to evacuations and goodput.
+
+| Three runs each | 70a070e9 | cef47f95 |
+| --- | --- | --- |
+| Lost to the host, % | 6, 36, 0 | 0, 15, 0 |
+| Decision p50, ms | 28, 334, 17 | 6.1, 9.3, 5.1 |
+| p99 | 1,291, unanswered, 136 | 39, 74, 29 |
+| p99 of the worst 10 s | 11,896, unanswered, 208 | 66, 147, 48 |
+| The loop, % of a core | 85, 58, 89 | 66, 59, 63 |
+| Agents, cores | 16.0, 9.4, 16.0 | 11.0, 10.5, 10.5 |
+| Memory, GiB | 17.7, 17.7, 17.8 | 10.9, 10.7, 11.2 |
+| An evacuation; its longest pause, s | 14, 160, 11; 14, 124, 181 | 8.3, 9.0, 8.0; 8.7, 5.4, 6.1 |
+| Reserved windows kept | 99.5%, 96.7%, 99.3% | 97.8%, 98.0%, 97.7% |
+| Goodput, with most jobs unfinished at the end | 0.310, 0.098, 0.310 | 0.297 three times |
+| Promises | P1, P2 and P3 violated in the second run | Held |
+
+The kept windows and the early goodput are worse than in 0.4.0. That was not traced.
+
+## Pushed further
+
+| Run | Commit | What happened |
+| --- | --- | --- |
+| 620 requests/s for 450 s. The leader is killed; all ground links are down for 50 s, and a cut of the whole fleet follows their return by 1 s; then a cut while crosslinks carry 50 kb/s | 244acaba | The agents lacked CPU time throughout. P2 to P5 held, and P1 was [violated 26 times](bug-saturated-leader-delays-stop.md). Two cells that degraded during the congestion saved none of 134 jobs. The simulator's proxy was at its limit of connections, and 72 cells did not repeat that, but the cause is not confirmed. |
+| The first two faults, in the first 240 s at 15 times the speed | 146ef7d8 | Every promise held. Commits never paused for 150 ms, also not at the kill. The cut committed in 0.8 s, and half of the cells were ready after 1.3 s. For 9 s the leader served reports first, at 5,500 transactions a second, and refused 1,427 submissions, which were answered within 8.7 s. |
+
+Links at their true ratios were run only on [a small fleet](loaded-evacuation.md).
+
+## What stands in the way
+
+| Target | Measured | Obstacle |
+| --- | --- | --- |
+| 90 µs a transaction, and a loop that is 30% busy | 220 to 260 µs; 69% to 81% | Ticks took the time that reports freed. Their searches mostly fail, and no function has over 5%. Pacing them was not tried, and must be weighed against goodput. |
+| A p99 of 25 ms; 50 in the worst 10 s | 37; 178 | One call is planned within 15 ms and answered within 12 more at p99, but a stage's time includes a call for each earlier level of its pipeline. |
+| A goodput of 0.80 | 0.787 | The first gap, the start and the end cost 0.16 in [four hours](mission-at-full-size-goodput.md). |
+| An evacuation in twice the wire time plus 1 s; a pause of 2 s | 7.1, 2.9 and 3.0 s against 2.2 to 2.3; 2.0, 2.1 and 1.4 s | Nine tenths of the jobs leave in 1.8 s, so it is the tail. A pause also ends before the job has power again. |
+| A cut of 6,400 cells in 1 s; of 64,000 in 2 s | 1.2 to 1.8 s; 6.6 s | [The serial commits](limit-only-cut.md) alone take 0.7 to 1.0 s. |
 
 ## The leader's other goroutines
 

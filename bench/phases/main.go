@@ -29,7 +29,7 @@ const (
 	evacuationPlanned   = "4.1 Evacuation in contact: until the job has a target"
 	evacuationPaused    = "4.2 Evacuation in contact: until its pause"
 	evacuationCommitted = "4.3 Evacuation in contact: until it has left"
-	evacuationResumed   = "4.4 Evacuation in contact: until it runs again"
+	evacuationResumed   = "4.4 Evacuation in contact: until it has an instance again"
 	contactReady        = "5.1 Contact: until the cell is ready"
 	contactExitPlanned  = "5.2 Contact: until an exit of the gap is planned"
 )
