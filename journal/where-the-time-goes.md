@@ -117,12 +117,16 @@ The first 270 s of the fresh seed 9203, which have about 600 requests/s, alterna
 
 The kept windows and the early goodput are worse than in 0.4.0. That was not traced.
 
+A full shard keeps its speed. In `umbra bench --duration 12s --eclipse` at 20,000 requests/s, alternately on 32 idle cores, the p99 was 147, 21 and 24 ms at 70a070e9, and 27, 25 and 23 at 73fc0d23.
+The estimated goodput was 0.932 to 0.951, and 0.937 to 0.946.
+
 ## Pushed further
 
 | Run | Commit | What happened |
 | --- | --- | --- |
 | 620 requests/s for 450 s. The leader is killed; all ground links are down for 50 s, and a cut of the whole fleet follows their return by 1 s; then a cut while crosslinks carry 50 kb/s | 244acaba | The agents lacked CPU time throughout. P2 to P5 held, and P1 was [violated 26 times](bug-saturated-leader-delays-stop.md). Two cells that degraded during the congestion saved none of 134 jobs. The simulator's proxy was at its limit of connections, and 72 cells did not repeat that, but the cause is not confirmed. |
 | The first two faults, in the first 240 s at 15 times the speed | 146ef7d8 | Every promise held. Commits never paused for 150 ms, also not at the kill. The cut committed in 0.8 s, and half of the cells were ready after 1.3 s. For 9 s the leader served reports first, at 5,500 transactions a second, and refused 1,427 submissions, which were answered within 8.7 s. |
+| The whole mission at `--time-divisor 22`, which is 620 requests/s, on the machine of the last table | 75c3b79c | Every promise held, and the goodput was 0.788, so 1.5 times the rate cost none. The p99 was 58 ms, and 412 in the worst 10 s. Evacuations took 3.6 to 5.3 s, and one job of 179 was not saved, which was not traced. |
 
 Links at their true ratios were run only on [a small fleet](loaded-evacuation.md).
 
