@@ -309,6 +309,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A report counted other platforms' gaps in a cut's acknowledgement | [bug-cut-acknowledgement-counts-other-gaps](bug-cut-acknowledgement-counts-other-gaps.md) |
 | A short cut suspended a job for the rest of its evacuation | [bug-short-cut-stalls-moving-job](bug-short-cut-stalls-moving-job.md) |
 | A cut that ended during a move cost a job its work or its deadline | [bug-cut-stalls-move](bug-cut-stalls-move.md) |
+| A wait for the device quota evicted jobs without a device | [bug-device-quota-evicts-other-jobs](bug-device-quota-evicts-other-jobs.md) |
+| A job that no other cell could run was relocated | [bug-relocation-drops-immovable-job](bug-relocation-drops-immovable-job.md) |
+| An update suspended a job on lent power | [bug-critical-update-suspends-borrower](bug-critical-update-suspends-borrower.md) |
 | A move kept a task accepted past its deadline | [bug-move-outlasts-deadline](bug-move-outlasts-deadline.md) |
 | The abort of a move at its deadline discarded a signalled job's save | [bug-deadline-abort-discards-save](bug-deadline-abort-discards-save.md) |
 | A maintenance began before the results of its jobs had left | [bug-maintenance-strands-results](bug-maintenance-strands-results.md) |

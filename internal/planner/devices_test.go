@@ -168,7 +168,7 @@ func TestDeviceQuotaEvictsNoJobWithoutADevice(t *testing.T) {
 	s.submit("a/urgent", 100, 5*second, hour, withDevices(1000), asCritical)
 	s.advance(30 * second)
 
-	require.ExpectedFailure(t, "device-quota-evicts-other-jobs", s.checkStatus("a/program", pb.Status_STATUS_SUCCEEDED))
+	s.expectStatus("a/program", pb.Status_STATUS_SUCCEEDED)
 }
 
 func TestDeviceQuotaHoldsBackNoTaskWithoutADevice(t *testing.T) {
@@ -253,7 +253,7 @@ func TestJobThatNoOtherCellCanRunIsNotRelocated(t *testing.T) {
 	s.submit("b/large", 1700, minute, 64*second)
 	s.advance(70 * second)
 
-	require.ExpectedFailure(t, "relocation-drops-immovable-job", s.checkStatus("a/scene", pb.Status_STATUS_SUCCEEDED))
+	s.expectStatus("a/scene", pb.Status_STATUS_SUCCEEDED)
 }
 
 func TestSuggestedPowerCoversTheDevices(t *testing.T) {

@@ -1,7 +1,6 @@
 package planner
 
 import (
-	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
@@ -106,11 +105,7 @@ func (p *Planner) suspendForQuota(now int64, task *ledgerpb.Task) *ledgerpb.Resu
 	}
 	result := p.committer.CommitResult(p.committer.NewTransaction(now, task), commit.EmptyResult)
 	if holder := p.state.Task(task.Id); holdsReservation(holder) {
-		p.takeQuota(now, []*ledgerpb.Task{holder}, Never, newEnergyCause(holder))
+		p.takeQuota(now, []*ledgerpb.Task{holder}, Never, ledger.QuotaAmount{ledger.QuotaWork: ledger.GetQuotaDemand(holder)[ledger.QuotaWork]})
 	}
 	return result
-}
-
-func newEnergyCause(task *ledgerpb.Task) lifecycle.Cause {
-	return lifecycle.NewCause(umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED, umbrav1.Resource_RESOURCE_ENERGY, 1000*ledger.GetQuotaDemand(task)[ledger.QuotaWork], 0)
 }

@@ -207,7 +207,7 @@ func (p *Planner) reviewLeases(now int64, owner *tenant) {
 			excess = append(excess, task)
 		}
 	}
-	p.takeQuota(now, excess, Never, lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED, Resource: umbrav1.Resource_RESOURCE_POWER, Requested: owner.leasedPower})
+	p.takeQuota(now, excess, Never, owner.getLeasedQuota())
 	for _, id := range owner.lesseeIDs {
 		if task := p.state.Task(id); isSlowed(task) {
 			p.fleet.markChanged(p.fleet.cells.Get(task.Cell))
@@ -288,18 +288,20 @@ func (t *tenant) getPowerLimit(priority umbrav1.Priority) int64 {
 	return t.quota.GetFree(priority).Plus(t.quota.GetHeld())[ledger.QuotaPower]
 }
 
-// amendLease follows a change of the deadline or the max_duration of task, a new record with a lease.
-func (p *Planner) amendLease(now int64, task *ledgerpb.Task) {
-	if ledger.IsBorrowing(task) && task.Spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL {
+// amendLease follows a change of the deadline, the priority or the max_duration of task, a new record with a lease.
+// It returns false if the task can keep neither its lease nor its power.
+func (p *Planner) amendLease(now int64, task *ledgerpb.Task) bool {
+	hasPower := ledger.FindSegment(task.Lease.Segments, now) != nil
+	if ledger.IsBorrowing(task) {
 		task.Lease = ledger.CopyMessage(task.Lease)
 		task.Lease.ExpiresAt = task.Spec.Deadline
-		return
+		return true
 	}
-	if task.Spec.MayOverrun && !ledger.IsBorrowing(task) {
+	if task.Spec.MayOverrun {
 		if lifecycle.GetReservationEnd(task) > now {
 			preemption.RequestLease(now, task)
 		}
-		return
+		return true
 	}
 	var graceProfile []timeline.Grant
 	if task.Move != nil && preemption.HasFirmLease(task) {
@@ -310,4 +312,5 @@ func (p *Planner) amendLease(now int64, task *ledgerpb.Task) {
 	if len(graceProfile) == 0 && !ledger.IsStopping(task) && mayExtendReservation(task) {
 		p.continueTask(now, task, preemption.LevelNone)
 	}
+	return !hasPower || task.Move != nil || ledger.HasJobExited(task) || ledger.FindSegment(task.Reservation, now) != nil
 }

@@ -207,9 +207,21 @@ func TestUpdateToCriticalInterruptsNoBorrower(t *testing.T) {
 	s.advance(10 * second)
 	s.expectBorrowing("borrower", true)
 
-	// A refusal of the update is correct too.
-	s.tryCommand(newUpdateCommand("borrower", &pb.Amendment{Priority: umbrav1.Priority_PRIORITY_CRITICAL}))
+	s.execute(newUpdateCommand("borrower", &pb.Amendment{Priority: umbrav1.Priority_PRIORITY_CRITICAL}))
 	s.advance(30 * second)
 
-	require.ExpectedFailure(t, "critical-update-suspends-borrower", s.checkStatus("borrower", pb.Status_STATUS_SUCCEEDED))
+	s.expectStatus("borrower", pb.Status_STATUS_SUCCEEDED)
+}
+
+func TestTimeLimitThatWouldSuspendAnOverrunOnLentPowerIsRefused(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.submit("job", 800, second, hour, mayOverrun)
+	s.advanceOverruns(longRunTime, 3*second)
+	s.submit("other/lender", 1500, 10*minute, 10*minute+10*second, asCritical)
+	s.reportNeed("other/lender", 500)
+	s.advanceOverruns(longRunTime, 3*second)
+
+	result := s.tryCommand(newUpdateCommand("job", &pb.Amendment{MaxDuration: minute}))
+
+	require.ExpectedFailure(t, "critical-update-suspends-borrower", checkEqual("refusal", result.Refusal, pb.Refusal_REFUSAL_WRONG_STATE))
 }

@@ -71,17 +71,23 @@ func (p *Planner) lacksOnlyQuota(now int64, task *ledgerpb.Task, owner *tenant) 
 	return nominee.cell != nil && (task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL || nominee.profile[0].Start <= now+remoteYieldLead)
 }
 
-// listQuotaHolders returns the tasks that one reclaimQuota can evict, in the order in which it does.
+// listQuotaHolders returns the tasks that one reclaimQuota can evict, in the order in which it does. Tasks without a device hide none that has one.
 func (p *Planner) listQuotaHolders(now int64, owner *tenant) (uses []*ledgerpb.QuotaUse) {
-	if owner.quotaHolders != nil {
-		p.scanQuotaVictims(owner, func(holder quotaHolder) bool {
-			task := p.state.Task(holder.id)
-			uses = append(uses, &ledgerpb.QuotaUse{
-				Amount: holder.getAmount().Encode(), Duration: holder.end - now, Priority: getQuotaPriority(task),
-				IsReleasing: task.Move != nil, MustStop: ledger.IsStarted(task) && task.Spec.ForbidSuspension,
-			})
-			return len(uses) < maxQuotaVictims
+	if owner.quotaHolders == nil {
+		return nil
+	}
+	maxCount := maxQuotaVictims
+	if owner.quota.Total[ledger.QuotaDevices] != ledger.UnlimitedQuota {
+		maxCount *= 2
+	}
+	for task, amount := range p.listQuotaCandidates(owner, func(holder quotaHolder) bool { return len(uses) < maxQuotaVictims || holder.devices > 0 }) {
+		uses = append(uses, &ledgerpb.QuotaUse{
+			Amount: amount.Encode(), Duration: computeExpectedEnd(task) - now, Priority: getQuotaPriority(task),
+			IsReleasing: task.Move != nil, MustStop: ledger.IsStarted(task) && task.Spec.ForbidSuspension,
 		})
+		if len(uses) == maxCount {
+			break
+		}
 	}
 	return uses
 }
@@ -91,17 +97,7 @@ func (p *Planner) reclaimQuota(now int64, owner *tenant, limit ledger.QuotaAmoun
 	if owner.quotaHolders == nil {
 		return
 	}
-	var victims []*ledgerpb.Task
-	var lastCause lifecycle.Cause
-	held := owner.quota.GetHeld().Plus(owner.getLeasedQuota())
-	p.scanQuotaVictims(owner, func(holder quotaHolder) bool {
-		task := p.state.Task(holder.id)
-		cause, isExceeded := quota.DescribeExcess(held, limit)
-		if !isExceeded || getQuotaPriority(task) > maxPriority {
-			return false
-		}
-		victims, lastCause, held = append(victims, task), cause, held.Minus(holder.getAmount())
-		return len(victims) < maxQuotaVictims
-	})
-	p.takeQuota(now, victims, slack, lastCause)
+	excess := quota.ComputeExcess(owner.quota.GetHeld().Plus(owner.getLeasedQuota()), limit)
+	victims, _ := p.selectQuotaVictims(owner, excess, func(holder quotaHolder) bool { return holder.priority <= maxPriority })
+	p.takeQuota(now, victims, slack, excess)
 }

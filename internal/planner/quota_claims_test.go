@@ -3,6 +3,8 @@ package planner
 import (
 	"testing"
 
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -30,4 +32,18 @@ func TestReclaimedShareDropsNoMoreThanItNeeds(t *testing.T) {
 	s.advance(second)
 
 	expectEqual(t, "power by priority", [3]int64{s.sumPower("critical"), s.sumPower("standard"), s.sumPower("batch")}, [3]int64{100, 100, 200})
+}
+
+func TestReclaimOfADeviceDropsNoJobWithoutOne(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.equipCell("p0-c0", 1, nil)
+	s.setQuota(&pb.Quota{Tenant: "default", Devices: 1000, RunningPower: 3000 * watt})
+	s.submit("training", 100, hour, 10*hour, withDevices(1000))
+	s.submit("batch", 100, hour, 10*hour, asBatch)
+	limit := ledger.QuotaAmount{ledger.QuotaPower: 100 * watt, ledger.QuotaWork: ledger.UnlimitedQuota}
+
+	s.planner.reclaimQuota(s.now, s.planner.getTenant("default"), limit, umbrav1.Priority_PRIORITY_STANDARD, 0)
+	s.collectChanges()
+
+	expectEqual(t, "power of training and batch", [2]int64{s.sumPower("training"), s.sumPower("batch")}, [2]int64{0, 100})
 }

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/tidwall/btree"
@@ -27,6 +28,7 @@ type quotaHolder struct {
 	id uint64
 	// order is the result of computeYieldOrder.
 	order                                int
+	priority                             umbrav1.Priority
 	startedAt, end, power, work, devices int64
 }
 
@@ -73,7 +75,7 @@ func (t *tenant) countQuotaHolder(task *ledgerpb.Task, sign int64) {
 	if t.quotaHolders == nil || getQuotaPriority(task) == umbrav1.Priority_PRIORITY_CRITICAL || task.Move.GetTarget() != "" {
 		return
 	}
-	item := quotaHolder{task.Id, computeYieldOrder(task), task.StartedAt, computeExpectedEnd(task), task.Spec.Power, ledger.GetQuotaDemand(task)[ledger.QuotaWork], task.Spec.Resources.GetThousandths()}
+	item := quotaHolder{task.Id, computeYieldOrder(task), getQuotaPriority(task), task.StartedAt, computeExpectedEnd(task), task.Spec.Power, ledger.GetQuotaDemand(task)[ledger.QuotaWork], task.Spec.Resources.GetThousandths()}
 	if sign > 0 {
 		t.quotaHolders.Set(item)
 	} else {
@@ -105,12 +107,26 @@ func (p *Planner) indexQuotaHolders() {
 	}
 }
 
-// scanQuotaVictims visits owner.quotaHolders in order, until visit returns false. It skips the jobs on silent cells, which would go on using the quota.
-func (p *Planner) scanQuotaVictims(owner *tenant, visit func(quotaHolder) bool) {
-	owner.quotaHolders.Scan(func(holder quotaHolder) bool {
-		task := p.state.Task(holder.id)
-		return ledger.IsStarted(task) && !lifecycle.IsConnected(p.state, task.Cell) || visit(holder)
-	})
+// listQuotaCandidates yields in order the tasks of those of owner.quotaHolders that are selected, with their amounts.
+// It skips the jobs on silent cells, which would go on using the quota.
+func (p *Planner) listQuotaCandidates(owner *tenant, isSelected func(quotaHolder) bool) iter.Seq2[*ledgerpb.Task, ledger.QuotaAmount] {
+	return func(yield func(*ledgerpb.Task, ledger.QuotaAmount) bool) {
+		var count int64
+		owner.quotaHolders.Scan(func(holder quotaHolder) bool {
+			if count++; !isSelected(holder) {
+				return true
+			}
+			task := p.state.Task(holder.id)
+			return ledger.IsStarted(task) && !lifecycle.IsConnected(p.state, task.Cell) || yield(task, holder.getAmount())
+		})
+		p.committer.AddCost(count / 16)
+	}
+}
+
+// selectQuotaVictims is quota.SelectVictims for those of owner.quotaHolders that mayYield.
+func (p *Planner) selectQuotaVictims(owner *tenant, excess ledger.QuotaAmount, mayYield func(quotaHolder) bool) ([]*ledgerpb.Task, bool) {
+	isSelected := func(holder quotaHolder) bool { return !holder.getAmount().Min(excess).IsZero() && mayYield(holder) }
+	return quota.SelectVictims(excess, p.listQuotaCandidates(owner, isSelected), maxQuotaVictims)
 }
 
 // hasPrecedingQuotaWaiter reports whether a task of a higher priority waits for the tenant's quota.
@@ -136,31 +152,15 @@ func (p *Planner) planQuotaPreemption(now int64, task *ledgerpb.Task, owner *ten
 	if owner.quotaHolders == nil || task.Spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL || !p.mayTakeQuota(now, task, owner) {
 		return quotaYield{}
 	}
-	var heldChange ledger.QuotaAmount
-	var victimIDs []uint64
-	var lastCause lifecycle.Cause
-	blockingCause, isExceeded := owner.quota.FindExcess(task, getQuotaPriority(task), heldChange)
-	p.scanQuotaVictims(owner, func(candidate quotaHolder) bool {
-		if owner.lesseeIDs.Contains(candidate.id) || candidate.work == 0 && blockingCause.Resource == umbrav1.Resource_RESOURCE_ENERGY {
-			return true
-		}
-		victimIDs, lastCause = append(victimIDs, candidate.id), blockingCause
-		heldChange = heldChange.Minus(candidate.getAmount())
-		blockingCause, isExceeded = owner.quota.FindExcess(task, getQuotaPriority(task), heldChange)
-		return isExceeded && len(victimIDs) < maxQuotaVictims
-	})
-	p.committer.AddCost(int64(len(victimIDs) / 4))
-	if isExceeded {
+	excess := quota.ComputeExcess(ledger.GetQuotaDemand(task), owner.quota.GetFree(getQuotaPriority(task)))
+	holders, isCovered := p.selectQuotaVictims(owner, excess, func(holder quotaHolder) bool { return !owner.lesseeIDs.Contains(holder.id) })
+	if !isCovered {
 		return quotaYield{}
 	}
 	if waitEnd := p.computeShareWaitEnd(now, task, owner); now < waitEnd {
 		return quotaYield{waitEnd: waitEnd}
 	}
-	var holders []*ledgerpb.Task
-	for _, id := range victimIDs {
-		holders = append(holders, p.state.Task(id))
-	}
-	return p.planQuotaYield(now, holders, lifecycle.ComputeExpiry(task)-now, lastCause)
+	return p.planQuotaYield(now, holders, lifecycle.ComputeExpiry(task)-now, excess)
 }
 
 // claimQuota reports whether a started task can have its quota, and returns the next revisions of the tasks that yield it.
@@ -176,18 +176,14 @@ func (p *Planner) claimQuota(now int64, task *ledgerpb.Task, level preemption.Le
 // hasQuotaWaiters reports whether any task waits for the tenant's quota.
 func (t *tenant) hasQuotaWaiters() bool { return slices.Max(t.overQuotaCounts[:]) > 0 }
 
-// releaseQuota returns the next revision of old without its reservation. blockingCause is that of the task that takes its quota.
-func (p *Planner) releaseQuota(now int64, old *ledgerpb.Task, blockingCause lifecycle.Cause) *ledgerpb.Task {
-	task := lifecycle.CopyTask(old)
-	requested := task.Spec.Power
-	if blockingCause.Resource == umbrav1.Resource_RESOURCE_ENERGY {
-		requested = 1000 * ledger.GetQuotaDemand(task)[ledger.QuotaWork]
-	}
-	blockingCause.Requested, blockingCause.Available = requested, max(0, requested-(blockingCause.Requested-blockingCause.Available))
+// releaseQuota returns the next revision of old without its reservation. excess is what the tenant's tasks must free together.
+func (p *Planner) releaseQuota(now int64, old *ledgerpb.Task, excess ledger.QuotaAmount) *ledgerpb.Task {
+	task, demand := lifecycle.CopyTask(old), ledger.GetQuotaDemand(old)
+	cause, _ := quota.DescribeExcess(demand, demand.ExcessOver(excess))
 	if ledger.IsBorrowing(task) {
 		lifecycle.EndLease(now, task) // Its cell would otherwise lend it the same power again.
 	}
-	preemption.WithdrawPower(now, task, preemption.Claim{Cause: preemption.CauseQuota, Report: blockingCause.WithReason(blockingCause.Reason)})
+	preemption.WithdrawPower(now, task, preemption.Claim{Cause: preemption.CauseQuota, Report: cause.WithReason(umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED)})
 	return task
 }
 

@@ -49,8 +49,8 @@ func (p *Planner) addQuotaSave(now int64, plan *quotaYield, holder *ledgerpb.Tas
 }
 
 // planQuotaYield is the only way to take quota from holders. slack is the milliseconds
-// until the task that needs it expires, and blockingCause is that task's. It changes nothing.
-func (p *Planner) planQuotaYield(now int64, holders []*ledgerpb.Task, slack int64, blockingCause lifecycle.Cause) (plan quotaYield) {
+// until the task that needs it expires, and excess is what that task lacks. It changes nothing.
+func (p *Planner) planQuotaYield(now int64, holders []*ledgerpb.Task, slack int64, excess ledger.QuotaAmount) (plan quotaYield) {
 	for _, holder := range holders {
 		if holder.Spec.ForbidSuspension || holder.Move != nil {
 			p.addQuotaSave(now, &plan, holder, slack)
@@ -58,7 +58,7 @@ func (p *Planner) planQuotaYield(now int64, holders []*ledgerpb.Task, slack int6
 	}
 	if plan.waitEnd == 0 {
 		for _, holder := range holders {
-			plan.victims = append(plan.victims, p.releaseQuota(now, holder, blockingCause))
+			plan.victims = append(plan.victims, p.releaseQuota(now, holder, excess))
 		}
 	}
 	return plan
@@ -85,9 +85,9 @@ func (p *Planner) startQuotaSaves(now int64, plan quotaYield) (isSaving bool) {
 }
 
 // takeQuota runs planQuotaYield where no task of this shard starts in the same transaction.
-func (p *Planner) takeQuota(now int64, holders []*ledgerpb.Task, slack int64, blockingCause lifecycle.Cause) {
-	if len(holders) > 0 && !p.startQuotaSaves(now, p.planQuotaYield(now, holders, slack, blockingCause)) {
-		_ = p.committer.CommitTasks(now, p.planQuotaYield(now, holders, 0, blockingCause).victims...)
+func (p *Planner) takeQuota(now int64, holders []*ledgerpb.Task, slack int64, excess ledger.QuotaAmount) {
+	if len(holders) > 0 && !p.startQuotaSaves(now, p.planQuotaYield(now, holders, slack, excess)) {
+		_ = p.committer.CommitTasks(now, p.planQuotaYield(now, holders, 0, excess).victims...)
 	}
 }
 

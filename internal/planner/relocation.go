@@ -7,6 +7,9 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/planner/placement"
 )
 
+// relocationProbeCount is how many cells must be able to host a job before it is relocated.
+const relocationProbeCount = 4
+
 // relocations decides whether the fleet can absorb more relocated jobs.
 //
 // Small jobs spread over all cells, so a task that needs most of one finds no
@@ -45,6 +48,7 @@ func (p *Planner) computeRelocatablePower(now int64, incoming *ledgerpb.Task) in
 }
 
 // isRelocatable reports whether a running task may lose its profile to incoming, in the expectation that another cell pulls it.
+// computeRelocatablePower counts every cell, so the job must be one that any of them can run.
 func (p *Planner) isRelocatable(now int64, task, incoming *ledgerpb.Task) bool {
 	spec := task.Spec
 	isMovable := len(spec.Platforms) == 0 && !spec.ForbidSuspension && task.Move == nil && spec.StopGracePeriod == 0
@@ -52,6 +56,26 @@ func (p *Planner) isRelocatable(now int64, task, incoming *ledgerpb.Task) bool {
 		return false
 	}
 	expiry := spec.Deadline - max(lifecycle.RejectionMargin, lifecycle.ComputeRemainingWork(now, task)/spec.Power+p.margins.ComputeFinishMargin(task))
-	return now+minRelocationSlack+p.margins.EstimateHandoffTime(spec) < expiry &&
+	_, exceedsQuota := p.getTenant(task.Tenant).quota.FindExcess(task, getQuotaPriority(task), ledger.QuotaAmount{}.Minus(ledger.GetReservedQuota(task)))
+	return now+minRelocationSlack+p.margins.EstimateHandoffTime(spec) < expiry && !exceedsQuota && p.fleet.findSelection(spec) == nil && p.fitsEmptiestCells(task) &&
 		p.replicas.EstimateTransferTime(task.Cell, ledger.EstimateStateBytes(task)+ledger.SumInputBytes(spec)) <= maxRelocationWireTime
+}
+
+// fitsEmptiestCells reports whether each of the relocationProbeCount other cells with the most free load can host the task's job, and has its footprint vacant.
+func (p *Planner) fitsEmptiestCells(task *ledgerpb.Task) bool {
+	index, count := &p.fleet.all.byFreeLoad, 0
+	for bucket := index.FindPrevious(placement.BucketCount - 1); bucket >= 0; bucket = index.FindPrevious(bucket - 1) {
+		for _, cell := range index.ListCells(bucket) {
+			if cell.name == task.Cell {
+				continue
+			}
+			if _, isBlocked := p.checkHost(task, cell); isBlocked || !p.computeFootprint(task, cell).FitsIn(cell.GetAdmissibleFootprint()) {
+				return false
+			}
+			if count++; count == relocationProbeCount {
+				return true
+			}
+		}
+	}
+	return count > 0
 }

@@ -32,8 +32,8 @@ type allotment struct {
 	share, need ledger.QuotaAmount
 	// claimed is the part of need that waiters get only once other tasks have yielded.
 	claimed ledger.QuotaAmount
-	// victimCount is how many of the report's holders yield.
-	victimCount int
+	// victims are those of the report's holders that yield.
+	victims []*ledgerpb.QuotaUse
 	// hasGrant is set if need includes a waiter that fits in the free quota.
 	hasGrant bool
 	command  *ledgerpb.GiveQuotaCommand

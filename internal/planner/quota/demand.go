@@ -2,11 +2,14 @@ package quota
 
 import (
 	"cmp"
+	"iter"
+	"math"
 	"slices"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
 // use is a waiter or a holder of shard.
@@ -90,40 +93,30 @@ func (d *division) estimateWait(waiter use) int64 {
 
 // selectVictims adds the quota of holders to the spare quota until claimant fits. If that is impossible, it returns false and changes nothing.
 func (d *division) selectVictims(claimant use) bool {
-	var victims []use
-	for !claimant.amount.FitsIn(d.spare) {
-		victim, isFound := d.findNextVictim(claimant)
-		if !isFound {
-			break
-		}
-		victim.shard.victimCount++
+	victims, fits := SelectVictims(ComputeExcess(claimant.amount, d.spare), d.listCandidates(claimant), math.MaxInt)
+	if !fits {
+		return false
+	}
+	for _, victim := range victims {
+		victim.shard.victims = append(victim.shard.victims, victim.QuotaUse)
 		d.allotSpare(victim.shard, ledger.QuotaAmount{}.Minus(victim.amount))
-		victims = append(victims, victim)
 	}
-	fits := claimant.amount.FitsIn(d.spare)
-	// Tasks yield whole, so a later victim may spare an earlier one. A shard evicts in its own order, so only its last one can be spared.
-	for _, victim := range slices.Backward(victims) {
-		shard := victim.shard
-		if !fits || victim.QuotaUse == shard.report.Holders[shard.victimCount-1] && claimant.amount.FitsIn(d.spare.Minus(victim.amount)) {
-			shard.victimCount--
-			d.allotSpare(shard, victim.amount)
-		}
-	}
-	return fits
+	return true
 }
 
-// findNextVictim returns the best of the shards' next holders from which claimant may take quota.
-func (d *division) findNextVictim(claimant use) (best use, isFound bool) {
-	for _, shard := range append([]*allotment{claimant.shard}, d.shards...) {
-		if shard.victimCount == len(shard.report.Holders) {
-			continue
-		}
-		holder := shard.report.Holders[shard.victimCount]
-		if holder.Priority <= GetMaxVictimPriority(claimant.Priority) && (!isFound || computeYieldOrder(holder) < computeYieldOrder(best.QuotaUse)) {
-			best, isFound = use{holder, shard, d.decodeAmount(holder.Amount)}, true
+// listCandidates yields the holders from which claimant may take quota and that do not yield yet, the best victim first.
+func (d *division) listCandidates(claimant use) iter.Seq2[use, ledger.QuotaAmount] {
+	isRemote := func(holder use) bool { return holder.shard != claimant.shard }
+	holders := d.sortUses((*ledgerpb.QuotaReport).GetHolders, func(a, b use) int {
+		return cmp.Or(cmp.Compare(computeYieldOrder(a.QuotaUse), computeYieldOrder(b.QuotaUse)), lifecycle.CompareBools(isRemote(a), isRemote(b)))
+	})
+	return func(yield func(use, ledger.QuotaAmount) bool) {
+		for _, holder := range holders {
+			if holder.Priority <= GetMaxVictimPriority(claimant.Priority) && !slices.Contains(holder.shard.victims, holder.QuotaUse) && !yield(holder, holder.amount) {
+				return
+			}
 		}
 	}
-	return best, isFound
 }
 
 // computeYieldOrder is lowest for a holder that already yields, so that each round chooses
@@ -161,9 +154,9 @@ func (d *division) reclaimQuota(claimants []use) {
 			shard.command.HasClaim, maxPriority = true, priority-1
 		}
 		shard.addCeiling(retained, claimed, maxPriority)
-		if shard.victimCount > 0 && !isPostponed {
+		if len(shard.victims) > 0 && !isPostponed {
 			limit := d.decodeAmount(shard.report.Held)
-			for _, victim := range shard.report.Holders[:shard.victimCount] {
+			for _, victim := range shard.victims {
 				limit = limit.Minus(d.decodeAmount(victim.Amount))
 			}
 			shard.command.Reclaim = &ledgerpb.QuotaReclaim{
