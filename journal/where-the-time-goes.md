@@ -144,3 +144,12 @@ Links at their true ratios were run only on [a small fleet](loaded-evacuation.md
 
 A third of the platforms get each record as a delta. S2 builds a table of 32 kB for each dictionary, and cannot reuse one, which was 47% of all that the leader allocated, and so of its collections.
 A plain delta with a table on the stack replaced it. On 80,000 revisions of a mission, with a mean of 373 bytes, it took 3.0 µs and 59 bytes each, and S2 12.3 µs and 65 bytes. It compresses nothing within a record, so a first version is as large as before.
+
+## With the links as scaled
+
+Without the factor of 100, a backplane has 750 kb/s, and handshakes and manifests of full size congest it. The goodput is then low, but every promise must hold.
+
+**The first run, at 75c3b79c, failed.** The cells' data grew to 40 GB of tmpfs, and the kernel killed the three servers at 738, 784 and 874 s. The host withheld 13% of the CPU time. The goodput was 0.065, and evacuations saved 21 of 241 jobs.
+25,911 tasks had outlasted their deadlines, the first at 477 s. All 8 violations of P2 and 92,518 of P4 followed the loss of the quorum. The history was incomplete, so P1, P3 and P5 are unknown.
+
+**Question for a machine of 32 cores:** do the promises hold in two hours of that mission, whose data fits the memory, and what fills the cells' disks?
