@@ -148,15 +148,15 @@ The reviewer read the changes to the simulation, `internal/history` and `audit`,
 
 ## After the speed work
 
-A tester who had written none of them compared the checks with 55d6251e. These are less strict, and have not been replaced:
+A tester who had written none of them compared the checks with 55d6251e, and found five to be less strict. Another developer then replaced four.
 
-| Check | What it now allows |
-| --- | --- |
-| The ledger's `checkEpoch` | During a restore, a task of the backup without data may succeed without an instance, and needs no evidence. |
-| `checkFence` and `collectsLostInstance` | The collection of an instance from the lost history. `lostRevisions` also outlasts the restore. |
-| `result_checker.go` | Any stage whose dispatch awaits its partner counts as restarted by its agent. |
-| The simulator's meter | It drops a draw 4 s after a changed reading that the agent has not answered. |
-| A cut's `acknowledged_ms` | It ignores publications in other platforms' gaps, by their first cell alone. No promise depends on that figure. |
+| Check | What it allowed | Now |
+| --- | --- | --- |
+| The ledger's `checkEpoch` | During a restore, a task of the backup without data could succeed without an instance or evidence. | The transaction names the stage that has read it, and the ledger finds that in the stage's listed version. The simulation requires that every task that succeeds in a restore has exited with 0 on a cell. |
+| `checkFence` and `collectsLostInstance` | The collection of any instance from the lost history, also long after the restore | The ledger requires a reported exit. The simulation requires that the reconciliation itself has named that instance. |
+| `result_checker.go` | Any stage whose dispatch awaits its partner counted as restarted by its agent. | The agent must differ from the one under which the job exited. |
+| A cut's `acknowledged_ms` | It ignored publications in a gap, by their first cell alone. | The gap must have none of the cut's cells. No promise depends on that figure. |
+| The simulator's meter | It drops a draw 4 s after a changed reading that the agent has not answered, instead of 4 s after the last request. | **Kept.** The old meter [showed the draw of jobs that had paused](scale-100x.md), so it was wrong. Both assume that a silent agent has suspended its jobs, which only the tests of the agent and the sandbox check. |
 
 Twelve seeds that were expected failures gave way to directed tests, and all twelve pass at 8e4c3c0e. The checks on work that a restore loses, on the grant of a collection and on reconciliations are stricter.
 Nobody has reviewed the moved coverage requirement for stages behind their producers, the buffered pipes of the transfer queue's tests, or the new aging in `TestSubmissionsShareTheLoopOnlyAtTheStartOfACut`.

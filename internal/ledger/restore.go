@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 	"slices"
+	"strconv"
 
 	"google.golang.org/protobuf/proto"
 
@@ -19,6 +20,8 @@ const (
 	// NewDiskPrefix precedes the name of a cell that has registered, during the reconciliation, with a disk that the ledger lacked.
 	// The value says, as "true" or "false", whether the cell had another.
 	NewDiskPrefix = "restore/new-disks/"
+	// ListedVersionsPrefix precedes a task's id. The value is a ListedVersions.
+	ListedVersionsPrefix = "restore/versions/"
 	// ReconcilingKey exists while the cells' disks may be ahead of the ledger.
 	ReconcilingKey = "restore/reconciling"
 )
@@ -42,9 +45,37 @@ func (s *State) MayFenceLostInstance(task *ledgerpb.Task, epoch uint64) bool {
 	return s.MayAdoptData(task) && !IsStarted(task) && epoch < task.Epoch && epoch >= GetLastVersion(task).GetEpoch() && epoch > GetFencedInstance(task).GetEpoch()
 }
 
-// checkFence is checkCollection, except that a later instance of the lost history may replace the backup's last one.
+// MakeListedVersionsKey returns the key of the setting with the versions that inventories have listed of the task with the given id.
+func MakeListedVersionsKey(id uint64) string {
+	return ListedVersionsPrefix + strconv.FormatUint(id, 10)
+}
+
+// hasEvidenceOfSuccess reports whether a reconciliation adopts the result of task, or transaction names a stage that has begun behind it.
+func (s *State) hasEvidenceOfSuccess(transaction *ledgerpb.Transaction, old, task *ledgerpb.Task) bool {
+	if !s.PredatesRestore(task.Id) {
+		return false
+	}
+	consumerIDs, producerID := transaction.ConsumerIds, task.Id
+	if NeedsObject(task.Spec) || len(consumerIDs) == 0 {
+		return IsNewCheckpoint(old, task)
+	}
+	for _, id := range slices.Backward(consumerIDs[1:]) {
+		pipeline := s.Task(id).GetSpec().GetPipeline()
+		if pipeline.GetTolerance() != nil || !slices.Contains(pipeline.GetBlockerIds(), producerID) {
+			return false
+		}
+		producerID = id
+	}
+	listed := &ledgerpb.ListedVersions{}
+	_ = proto.Unmarshal(s.Setting(MakeListedVersionsKey(consumerIDs[0])).GetValue(), listed) // Only the planner writes it.
+	return slices.ContainsFunc(listed.Versions, func(version *ledgerpb.ListedVersion) bool {
+		return slices.ContainsFunc(version.Checkpoint.GetAncestry().GetProducerResults(), func(read *ledgerpb.ProducerResult) bool { return read.TaskId == producerID })
+	})
+}
+
+// checkFence is checkCollection, except that a later instance of the lost history that has succeeded may replace the backup's last one.
 func (s *State) checkFence(old, task *ledgerpb.Task) error {
-	if fenced := GetFencedInstance(task); fenced != nil && !IsStarted(task) && s.MayFenceLostInstance(old, fenced.Epoch) {
+	if fenced := GetFencedInstance(task); fenced.GetHasExited() && !IsStarted(task) && s.MayFenceLostInstance(old, fenced.Epoch) {
 		return nil
 	}
 	return checkCollection(old, task)

@@ -29,7 +29,7 @@ func (s *State) checkTask(transaction *ledgerpb.Transaction, old, task *ledgerpb
 	if err := s.checkPlacement(transaction, task); err != nil {
 		return err
 	}
-	if err := findFirstError(s.checkEpoch(old, task), checkResult(old, task), s.checkFence(old, task), checkDispatch(transaction.Time, task), checkGrants(old, task), s.checkStage(transaction, old, task), checkPhase(old, task), s.checkAncestry(old, task)); err != nil {
+	if err := findFirstError(s.checkEpoch(transaction, old, task), checkResult(old, task), s.checkFence(old, task), checkDispatch(transaction.Time, task), checkGrants(old, task), s.checkStage(transaction, old, task), checkPhase(old, task), s.checkAncestry(old, task)); err != nil {
 		return err
 	}
 	// A reconciliation adopts versions of fenced epochs, so only their ancestry places them in the chain.
@@ -125,11 +125,11 @@ func (s *State) GetNextEpoch(task *ledgerpb.Task) uint64 {
 
 // checkEpoch requires a new epoch whenever an instance is created or fenced. A
 // task that an exit finishes carries the epoch of the instance that reported it.
-func (s *State) checkEpoch(old, task *ledgerpb.Task) error {
+func (s *State) checkEpoch(transaction *ledgerpb.Transaction, old, task *ledgerpb.Task) error {
 	wasStarted, expectedEpoch := IsStarted(old), old.GetEpoch()
 	switch {
 	case task.Status == ledgerpb.Status_STATUS_SUCCEEDED:
-		if adoptsResult := s.PredatesRestore(task.Id) && (IsNewCheckpoint(old, task) || !NeedsObject(task.Spec)); !wasStarted && !adoptsResult {
+		if !wasStarted && !s.hasEvidenceOfSuccess(transaction, old, task) {
 			return fmt.Errorf("succeeded without an instance: %w", ErrEpochMismatch)
 		}
 	case IsFinished(task):

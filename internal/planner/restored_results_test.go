@@ -9,6 +9,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
 // offerResult reports the end of a fenced instance, and returns the refusal.
@@ -236,4 +237,36 @@ func TestRestoreAdoptsTheLastCopyOfAResultThatItsCellHasLost(t *testing.T) {
 
 		s.expectStatus("job", expected)
 	}
+}
+
+func TestLedgerRequiresAStageBehindARestoredTaskWithoutData(t *testing.T) {
+	s := newTestShard(t, len(restoredCells), 1)
+	unrelated := s.submit("unrelated", 100, minute, 10*hour, dependingOn())
+	first := s.submit("first", 100, minute, 10*hour, dependingOn())
+	second := s.submit("second", 100, minute, 10*hour, dependingOn("first"))
+	stage := s.submit("stage", 100, minute, 10*hour, asProgram, dependingOn("second"))
+	s.restore(minute)
+	result := withAncestry(newStoredResult(stage, 1, 1, 1, &pb.StoredExit{}), 1, nil)
+	result.Checkpoint.Ancestry.ProducerResults = []*pb.ProducerResult{{TaskId: second.Id}}
+	s.sendInventory(restoredCells[0], &pb.InventoryReport{Versions: []*pb.StoredVersion{result}})
+	commitSuccess := func(id uint64, consumerIDs ...uint64) error {
+		task := lifecycle.CopyTask(s.state.Task(id))
+		task.Status, task.Reservation = pb.Status_STATUS_SUCCEEDED, nil
+		transaction := s.planner.committer.NewTransaction(s.now, task)
+		transaction.ConsumerIds = consumerIDs
+		defer s.planner.TakeErrors()
+		return s.planner.committer.Commit(transaction)
+	}
+
+	for name, err := range map[string]error{
+		"no consumer":                    commitSuccess(first.Id),
+		"a stage that has not read it":   commitSuccess(first.Id, stage.Id),
+		"a consumer without a version":   commitSuccess(first.Id, second.Id),
+		"a consumer that needs no other": commitSuccess(unrelated.Id, stage.Id, second.Id),
+	} {
+		if !errors.Is(err, ledger.ErrEpochMismatch) {
+			t.Errorf("%s: error = %v, expected %v", name, err, ledger.ErrEpochMismatch)
+		}
+	}
+	require.NoError(t, commitSuccess(first.Id, stage.Id, second.Id))
 }

@@ -119,7 +119,7 @@ func (b *builder) findAcknowledgementDelay(start, end time.Duration, cellNames [
 	for _, publication := range b.run.Publications {
 		isUnrelatedGap := func(fault history.Fault) bool {
 			return fault.Action == history.ActionGroundGap && fault.Overlaps(history.Interval{Start: publication.Sent, End: publication.Committed}) &&
-				slices.Contains(fault.Nodes, publication.FirstCell) && !slices.Contains(cellNames, publication.FirstCell)
+				slices.Contains(fault.Nodes, publication.FirstCell) && !slices.ContainsFunc(fault.Nodes, func(name string) bool { return slices.Contains(cellNames, name) })
 		}
 		if publication.Sent <= end && publication.Committed-start > delay && !slices.ContainsFunc(b.run.Faults, isUnrelatedGap) {
 			delay = publication.Committed - start

@@ -63,6 +63,7 @@ func TestCheckerFindsAStageThatHasReadAnUncommittedResult(t *testing.T) {
 				checker, tasks := newCheckerWithTasks(producer, old)
 				checker.stagedOutputs["result"] = &umbrav1.Output{}
 				checker.readResults[versionKey{id: old.Id, epoch: 1}] = map[uint64]string{producer.Id: "tree:read"}
+				checker.cells[old.Cell], checker.exitedResults[old.Cell+old.RequestId] = &ledgerpb.Cell{}, "tree:result"
 				tasks[1].Status, tasks[1].Checkpoint = succeeded, newVersion(1, "result")
 
 				if isReconciling {
@@ -150,5 +151,20 @@ func TestCheckerAllowsADeletionInARestoreOnlyOnTheWordOfTheLostHistory(t *testin
 
 			expectViolation(t, checker, test.isViolation)
 		})
+	}
+}
+
+func TestCheckerFindsARestoredSuccessOfAJobThatNeverSucceeded(t *testing.T) {
+	for _, hasExited := range []bool{true, false} {
+		checker, tasks := newCheckerWithTasks(newRunningTask(1, "job"))
+		checker.lostRecords, checker.cells["cell"] = map[uint64]*ledgerpb.Task{}, &ledgerpb.Cell{}
+		if hasExited {
+			checker.exitedResults["celljob"] = ""
+		}
+		tasks[0].Status = ledgerpb.Status_STATUS_SUCCEEDED
+
+		checker.applyTask(tasks[0])
+
+		expectViolation(t, checker, !hasExited)
 	}
 }

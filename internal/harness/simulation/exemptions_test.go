@@ -163,3 +163,19 @@ func TestCheckerLetsOnlyARestartOfItsOwnAgentDiscardAnEndedStage(t *testing.T) {
 		})
 	}
 }
+
+func TestAwaitedPartnerExcusesADiscardedStageOnlyAfterARestart(t *testing.T) {
+	for bootID, expectedViolation := range map[uint64]bool{1: true, 2: false} {
+		old := newRunningTask(2, "stage")
+		old.Phase, old.Spec.Pipeline = ledgerpb.Phase_PHASE_EXITED, &ledgerpb.Pipeline{BlockerIds: []uint64{1}}
+		old.Dispatch = &ledgerpb.Dispatch{Epoch: 1, AwaitsPartner: true, Producers: []*ledgerpb.Producer{{TaskId: 1, Epoch: 1}}}
+		checker, tasks := newCheckerWithTasks(newRunningTask(1, "producer"), old)
+		checker.exitBootIDs[old.Id], checker.cells[old.Cell] = 1, &ledgerpb.Cell{Agent: &ledgerpb.Agent{BootId: bootID}}
+		tasks[1].Status, tasks[1].Epoch = ledgerpb.Status_STATUS_PENDING, 2
+		checker.recordTransaction(&ledgerpb.Transaction{Tasks: tasks})
+
+		checker.checkResult(old, tasks[1])
+
+		expectViolation(t, checker, expectedViolation)
+	}
+}

@@ -23,9 +23,11 @@ type ledgerChecker struct {
 	sequence uint64
 	// restartedCell is the cell, if any, whose agent the last transaction has replaced.
 	restartedCell string
-	findDisk      func(cellName string) *cellDisk
-	time          int64
-	transactions  []*ledgerpb.Transaction
+	// exitBootIDs has, by task id, the agent that was registered when the ledger last learned of the job's exit.
+	exitBootIDs  map[uint64]uint64
+	findDisk     func(cellName string) *cellDisk
+	time         int64
+	transactions []*ledgerpb.Transaction
 	// owners is shared by all shards, and holds the one that decides each request ID.
 	owners map[string]uint32
 	// revisions holds every committed record of each task, oldest first.
@@ -61,6 +63,8 @@ type ledgerChecker struct {
 	// lostRevisions is revisions before that restore, and returnedHistory has the notices and the discarded instances of every inventory since.
 	lostRevisions   map[uint64][]*ledgerpb.Task
 	returnedHistory *ledgerpb.InventoryReport
+	// lostFences has the cell of each instance of the lost history that a reconciliation has named in a fence.
+	lostFences map[versionKey]string
 	// lostEnds has the request IDs that had finished before a restore.
 	lostEnds map[string]bool
 	// lostObjects is objects before that restore.
@@ -82,6 +86,7 @@ func getVersionKey(id uint64, content *ledgerpb.Content) versionKey {
 
 func newLedgerChecker(g *group, owners map[string]uint32) *ledgerChecker {
 	return &ledgerChecker{
+		exitBootIDs: map[uint64]uint64{}, lostFences: map[versionKey]string{},
 		exitedResults: map[string]string{}, readResults: map[versionKey]map[uint64]string{},
 		allowedRequeues: map[string]int{}, cancelledAt: map[string]uint64{}, quotas: map[string]*ledgerpb.Quota{},
 		lostEnds: map[string]bool{}, openCancellations: map[string]int{}, heldRequests: map[string]bool{}, approvedRequests: map[string]bool{},
@@ -324,6 +329,9 @@ func (l *ledgerChecker) applyTask(task *ledgerpb.Task) {
 	}
 	if l.contention != nil {
 		l.contention.observeTask(old, task)
+	}
+	if ledger.HasJobExited(task) && (!ledger.HasJobExited(old) || old.Epoch != task.Epoch) {
+		l.exitBootIDs[task.Id] = l.cells[task.Cell].GetAgent().GetBootId()
 	}
 	l.recordInstanceEnd(old, task)
 	l.recordTask(task)

@@ -11,6 +11,8 @@ import (
 
 // checkAdoption holds a record of a reconciliation, which follows old, to the rules of the chain and of stages. Its versions may be of any epoch.
 func (l *ledgerChecker) checkAdoption(old, task *ledgerpb.Task) {
+	l.checkRestoredSuccess(old, task)
+	l.recordLostFence(task)
 	ancestor := old.GetCheckpoint().GetContent()
 	for _, version := range slices.Concat([]*ledgerpb.Checkpoint{task.Checkpoint}, task.Recovery.GetPoints()) {
 		if !l.descendsFrom(version.GetContent(), ancestor) {
@@ -23,14 +25,36 @@ func (l *ledgerChecker) checkAdoption(old, task *ledgerpb.Task) {
 	}
 }
 
-// collectsLostInstance reports whether task collects, without a reservation, from an instance that the lost history has issued or granted to its cell
+// checkRestoredSuccess checks that a task succeeds in a reconciliation only if its job has, on some cell.
+func (l *ledgerChecker) checkRestoredSuccess(old, task *ledgerpb.Task) {
+	if task.Status != ledgerpb.Status_STATUS_SUCCEEDED || old.GetStatus() == task.Status {
+		return
+	}
+	for name := range l.cells {
+		if _, hasExited := l.exitedResults[name+task.RequestId]; hasExited {
+			return
+		}
+	}
+	l.cluster.Failf("restore: %v succeeds, but its job never has", taskSummary{task})
+}
+
+// recordLostFence notes the fence of task if it names an instance that the lost history has issued or granted to that cell,
 // after the last one that the restored history has. That is then the last instance as far as this history can know.
+func (l *ledgerChecker) recordLostFence(task *ledgerpb.Task) {
+	own, fenced := l.listLastInstance(task.Id), task.FencedInstance
+	for _, named := range []*ledgerpb.FencedInstance{{Cell: fenced.GetCell(), Epoch: fenced.GetEpoch()}, {Cell: fenced.GetPartner(), Epoch: fenced.GetPartnerEpoch()}} {
+		if named.Cell != "" && (own == nil || own[0].Epoch < named.Epoch) && slices.ContainsFunc(l.lostRevisions[task.Id], func(lost *ledgerpb.Task) bool {
+			return ledger.IsStarted(lost) && (lost.Cell == named.Cell && lost.Epoch == named.Epoch || ledger.GetGrantedEpoch(lost, named.Cell) == named.Epoch)
+		}) {
+			l.lostFences[versionKey{id: task.Id, epoch: named.Epoch}] = named.Cell
+		}
+	}
+}
+
+// collectsLostInstance reports whether task collects, without a reservation, from an instance of recordLostFence, and no other has run since.
 func (l *ledgerChecker) collectsLostInstance(task *ledgerpb.Task) bool {
 	own, epoch := l.listLastInstance(task.Id), task.FencedInstance.Epoch
-	return len(task.Reservation) == 0 && slices.ContainsFunc(l.lostRevisions[task.Id], func(lost *ledgerpb.Task) bool {
-		isIssued := lost.Cell == task.Cell && lost.Epoch == epoch || ledger.GetGrantedEpoch(lost, task.Cell) == epoch
-		return ledger.IsStarted(lost) && isIssued && (own == nil || own[0].Epoch < epoch)
-	})
+	return len(task.Reservation) == 0 && l.lostFences[versionKey{id: task.Id, epoch: epoch}] == task.Cell && (own == nil || own[0].Epoch < epoch)
 }
 
 // isReleasedByLostHistory reports whether the shard is reconciling, and the cell deletes its copy of content on the word of the lost history:
@@ -77,7 +101,7 @@ func (l *ledgerChecker) checkRestoreEnd(transaction *ledgerpb.Transaction) {
 			l.committedDigests[digest] = true
 		}
 	}
-	l.lostRecords, l.returnedHistory = nil, nil
+	l.lostRecords, l.lostRevisions, l.returnedHistory = nil, nil, nil
 }
 
 // listDisksWith returns the cells whose present disks have an intact copy of content.

@@ -27,7 +27,7 @@ func (l *ledgerChecker) checkResult(old, task *ledgerpb.Task) {
 	reason := task.Decision.Reason
 	isRestart := reason == umbrav1.ReasonCode_REASON_CODE_CELL_LOST || reason == umbrav1.ReasonCode_REASON_CODE_INSTANCE_RESTARTED
 	// A dispatch restarts with the answer that follows its agent's restart, and the recall of a stage replaces the reason.
-	hasNewAgent := old.Cell == l.restartedCell || ledger.GetDispatch(old).GetAwaitsPartner()
+	hasNewAgent := old.Cell == l.restartedCell || ledger.GetDispatch(old).GetAwaitsPartner() && l.exitBootIDs[old.Id] != l.cells[old.Cell].GetAgent().GetBootId()
 	isRestart = isRestart || ledger.IsBlocked(old) && hasNewAgent
 	// A restart explains nothing if the new agent has found the result on its disk.
 	isRestart = isRestart && (!hasNewAgent || !l.hasSavedSuccess(old))

@@ -340,8 +340,11 @@ type Transaction struct {
 	SpecUpdates []*SpecUpdate `protobuf:"bytes,160,rep,name=spec_updates,json=specUpdates,proto3" json:"spec_updates,omitempty"`
 	// The clocks have stepped forward by this many milliseconds, up to time.
 	SkippedDuration int64 `protobuf:"varint,610,opt,name=skipped_duration,json=skippedDuration,proto3" json:"skipped_duration,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Why a task without data succeeds in a reconciliation: the ids of a stage with a listed version, and of
+	// the producers between it and that task. The stage has read the next one, and each later one requires its successor.
+	ConsumerIds   []uint64 `protobuf:"varint,611,rep,packed,name=consumer_ids,json=consumerIds,proto3" json:"consumer_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Transaction) Reset() {
@@ -484,6 +487,13 @@ func (x *Transaction) GetSkippedDuration() int64 {
 		return x.SkippedDuration
 	}
 	return 0
+}
+
+func (x *Transaction) GetConsumerIds() []uint64 {
+	if x != nil {
+		return x.ConsumerIds
+	}
+	return nil
 }
 
 // Spec is a validated request with its defaults filled in.
@@ -5420,7 +5430,7 @@ var File_ledger_ledgerpb_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1cledger/ledgerpb/ledger.proto\x12\fumbra.ledger\x1a\x1eledger/ledgerpb/ancestry.proto\x1a ledger/ledgerpb/capability.proto\x1a\x1eledger/ledgerpb/dispatch.proto\x1a%ledger/ledgerpb/fenced_instance.proto\x1a\x1fledger/ledgerpb/lifecycle.proto\x1a\x1bledger/ledgerpb/quota.proto\x1a\x1bledger/ledgerpb/usage.proto\x1a\x13umbra/v1/task.proto\"\xde\x05\n" +
+	"\x1cledger/ledgerpb/ledger.proto\x12\fumbra.ledger\x1a\x1eledger/ledgerpb/ancestry.proto\x1a ledger/ledgerpb/capability.proto\x1a\x1eledger/ledgerpb/dispatch.proto\x1a%ledger/ledgerpb/fenced_instance.proto\x1a\x1fledger/ledgerpb/lifecycle.proto\x1a\x1bledger/ledgerpb/quota.proto\x1a\x1bledger/ledgerpb/usage.proto\x1a\x13umbra/v1/task.proto\"\x82\x06\n" +
 	"\vTransaction\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12(\n" +
@@ -5437,7 +5447,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\rrequeued_task\x18P \x01(\v2\x12.umbra.ledger.TaskR\frequeuedTask\x12C\n" +
 	"\x11requeued_decision\x18U \x01(\v2\x16.umbra.ledger.DecisionR\x10requeuedDecision\x12<\n" +
 	"\fspec_updates\x18\xa0\x01 \x03(\v2\x18.umbra.ledger.SpecUpdateR\vspecUpdates\x12*\n" +
-	"\x10skipped_duration\x18\xe2\x04 \x01(\x03R\x0fskippedDuration\"\xa7\r\n" +
+	"\x10skipped_duration\x18\xe2\x04 \x01(\x03R\x0fskippedDuration\x12\"\n" +
+	"\fconsumer_ids\x18\xe3\x04 \x03(\x04R\vconsumerIds\"\xa7\r\n" +
 	"\x04Spec\x12\x14\n" +
 	"\x05power\x18\x01 \x01(\x03R\x05power\x12\x1b\n" +
 	"\tmin_power\x18\x02 \x01(\x03R\bminPower\x12\x12\n" +

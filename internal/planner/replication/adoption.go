@@ -23,12 +23,12 @@ func (m *Manager) adoptListedVersions(now int64, report *umbrav1.RestoreReport) 
 		return err
 	}
 	// A stage follows its producers, whose ids are lower.
-	settings := listSettings(m.state, listedVersionsPrefix)
+	settings := listSettings(m.state, ledger.ListedVersionsPrefix)
 	slices.SortFunc(settings, func(a, b *ledgerpb.Setting) int { return cmp.Compare(parseListedTaskID(a), parseListedTaskID(b)) })
 	for _, setting := range settings {
 		if task := m.findListedTask(setting); task != nil {
 			listed := decodeListedVersions(setting)
-			if err := m.finishReadProducers(now, listed, report); err != nil {
+			if err := m.finishReadProducers(now, task.Id, listed, report); err != nil {
 				return err
 			}
 			versions := m.listHeldVersions(task, listed)
@@ -59,17 +59,13 @@ func (m *Manager) adoptUnsavedLogs(now int64, task *ledgerpb.Task, all []*ledger
 	return m.committer.Commit(transaction)
 }
 
-func makeListedVersionsKey(taskID uint64) string {
-	return listedVersionsPrefix + strconv.FormatUint(taskID, 10)
-}
-
 // findListedTask returns the live task whose versions setting lists, or nil. setting may be nil.
 func (m *Manager) findListedTask(setting *ledgerpb.Setting) *ledgerpb.Task {
 	return m.state.Task(parseListedTaskID(setting))
 }
 
 func parseListedTaskID(setting *ledgerpb.Setting) uint64 {
-	id, _ := strconv.ParseUint(strings.TrimPrefix(setting.GetKey(), listedVersionsPrefix), 10, 64)
+	id, _ := strconv.ParseUint(strings.TrimPrefix(setting.GetKey(), ledger.ListedVersionsPrefix), 10, 64)
 	return id
 }
 

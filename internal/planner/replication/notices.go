@@ -128,7 +128,7 @@ func (m *Manager) listTasksWithNotices() (ids []uint64) {
 // instance shows that an earlier restore has missed the notice, and that the task went on.
 func (m *Manager) findCancellation(task *ledgerpb.Task) *ledgerpb.TaskNotice {
 	notice := m.MergeNotices(task).cancellation
-	if notice == nil || slices.ContainsFunc(decodeListedVersions(m.state.Setting(makeListedVersionsKey(task.Id))).Versions, func(version *ledgerpb.ListedVersion) bool {
+	if notice == nil || slices.ContainsFunc(decodeListedVersions(m.state.Setting(ledger.MakeListedVersionsKey(task.Id))).Versions, func(version *ledgerpb.ListedVersion) bool {
 		return version.Checkpoint.Content.Epoch > notice.Epoch
 	}) {
 		return nil
@@ -151,7 +151,7 @@ func (m *Manager) repeatUpdates(now int64, hasData bool) error {
 // repeatCancellations cancels each live task with such a notice, unless it has yet to adopt a result.
 func (m *Manager) repeatCancellations(now int64, report *umbrav1.RestoreReport) error {
 	for _, id := range m.listTasksWithNotices() {
-		if task := m.state.Task(id); task != nil && !m.hasUnadoptedOutcome(m.state.Setting(makeListedVersionsKey(id))) {
+		if task := m.state.Task(id); task != nil && !m.hasUnadoptedOutcome(m.state.Setting(ledger.MakeListedVersionsKey(id))) {
 			if err := m.repeatCancellation(now, task, report); err != nil {
 				return err
 			}

@@ -19,8 +19,6 @@ import (
 // One inventory cannot show whether a version is a task's last, or how many copies it has. So a reconciling
 // shard only records the inventories, in settings, until it has them all or the operator stops waiting.
 const (
-	// listedVersionsPrefix precedes a task's id. The value is a ListedVersions.
-	listedVersionsPrefix = "restore/versions/"
 	// awaitedPlatformPrefix precedes the name of a platform of which the backup has no cell.
 	awaitedPlatformPrefix = "restore/platforms/"
 	// Only earlier releases wrote these settings, which a restore deletes. Their cells are still INVENTORY_DUE.
@@ -110,7 +108,7 @@ func (m *Manager) completeInventory(now int64, cellName string, report *umbrav1.
 // recordDiscardedInstance also takes an instance of a finished task, because a later inventory may show a requeue of it.
 func (m *Manager) recordDiscardedInstance(now int64, instance *ledgerpb.DiscardedInstance) error {
 	task, object := m.state.Task(instance.TaskId), m.state.Object(instance.TaskId)
-	key := makeListedVersionsKey(instance.TaskId)
+	key := ledger.MakeListedVersionsKey(instance.TaskId)
 	listed := decodeListedVersions(m.state.Setting(key))
 	if cmp.Or(task.GetTenant(), object.GetTenant(), instance.Tenant) != instance.Tenant || task == nil && m.IsLostSequence(instance.TaskId) ||
 		instance.Logs == nil || task == nil && hasEpoch(object.GetUnsavedLogs(), instance.Logs.Epoch) || hasEpoch(listed.UnsavedLogs, instance.Logs.Epoch) {
@@ -148,7 +146,7 @@ func (m *Manager) recordVersion(now int64, cell *ledgerpb.Cell, version *ledgerp
 		return nil
 	}
 	if isOwned && ledger.HasData(content) {
-		key := makeListedVersionsKey(task.Id)
+		key := ledger.MakeListedVersionsKey(task.Id)
 		if listed := decodeListedVersions(m.state.Setting(key)); addHolder(listed, task, version, cell) {
 			transaction.Settings = []*ledgerpb.Setting{encodeSetting(transaction, key, listed)}
 		}
@@ -193,7 +191,7 @@ func (m *Manager) HoldsListedVersion(cellName string) bool {
 	isHeld := func(version *ledgerpb.ListedVersion) bool {
 		return slices.ContainsFunc(version.Holders, func(holder *ledgerpb.Replica) bool { return holder.Cell == cellName })
 	}
-	return slices.ContainsFunc(listSettings(m.state, listedVersionsPrefix), func(setting *ledgerpb.Setting) bool {
+	return slices.ContainsFunc(listSettings(m.state, ledger.ListedVersionsPrefix), func(setting *ledgerpb.Setting) bool {
 		task := m.findListedTask(setting)
 		return task != nil && slices.ContainsFunc(m.listHeldVersions(task, decodeListedVersions(setting)), isHeld)
 	})
@@ -215,9 +213,9 @@ func (m *Manager) CheckCancellation(command *ledgerpb.Command) *ledgerpb.Result 
 	if count := m.countCellsWithoutInventory(""); count > 0 {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "the shard is being restored, and %d cells that may hold the task's outputs have sent no inventory", count)
 	}
-	settings := []*ledgerpb.Setting{m.state.Setting(makeListedVersionsKey(task.GetId()))}
+	settings := []*ledgerpb.Setting{m.state.Setting(ledger.MakeListedVersionsKey(task.GetId()))}
 	if task == nil {
-		settings = listSettings(m.state, listedVersionsPrefix)
+		settings = listSettings(m.state, ledger.ListedVersionsPrefix)
 	}
 	if slices.ContainsFunc(settings, m.hasUnadoptedOutcome) {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "a task has ended or committed outputs after the backup, and gets those when the restore finishes")
@@ -238,7 +236,7 @@ func (m *Manager) FinishRestore(now int64, command *ledgerpb.FinishRestoreComman
 	if count := report.CellsWithoutInventory; count > 0 && !command.Force {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "%d cells have sent no inventory; wait for them, or force the restore to finish", count)
 	}
-	if task, cellName := m.findAwaitedHolder(listSettings(m.state, listedVersionsPrefix)); task != nil && !command.Force {
+	if task, cellName := m.findAwaitedHolder(listSettings(m.state, ledger.ListedVersionsPrefix)); task != nil && !command.Force {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "cell %s is not connected, and may have the last copy of a checkpoint of task %q of tenant %q; "+
 			"wait for it, or force the restore to finish", cellName, task.RequestId, task.Tenant)
 	}
@@ -265,7 +263,7 @@ func (m *Manager) FinishRestore(now int64, command *ledgerpb.FinishRestoreComman
 	}
 	report.FinishTime = toTimestamp(now)
 	transaction := m.committer.NewTransaction(now)
-	transaction.Settings = append(listDeletions(m.state, awaitedPlatformPrefix, listedVersionsPrefix, deferredCellPrefix, provisionalCellPrefix, previousCellCountKey, copyingResultsKey, ledger.NewDiskPrefix, backupSequenceKey, keptSequencesPrefix),
+	transaction.Settings = append(listDeletions(m.state, awaitedPlatformPrefix, ledger.ListedVersionsPrefix, deferredCellPrefix, provisionalCellPrefix, previousCellCountKey, copyingResultsKey, ledger.NewDiskPrefix, backupSequenceKey, keptSequencesPrefix),
 		encodeSetting(transaction, ledger.RestoreReportKey, report), &ledgerpb.Setting{Key: ledger.ReconcilingKey})
 	if report.CellsWithoutInventory > 0 {
 		transaction.Settings = append(transaction.Settings, ledger.NewLostDiskSetting(transaction, report.RestoreTime.AsTime().UnixMilli()))

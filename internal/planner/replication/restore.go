@@ -72,7 +72,7 @@ func PlanRestore(state *ledger.State, now int64, platforms []string) []*ledgerpb
 		report.BackupTime = toTimestamp(lost.start)
 	}
 	// The backup may have been taken during or after another reconciliation. Its recorded notices still hold.
-	for deletions := range slices.Chunk(listDeletions(state, awaitedPlatformPrefix, listedVersionsPrefix, deferredCellPrefix, provisionalCellPrefix, copyingResultsKey, ledger.RestoreListPrefix), restoreChunkRecords) {
+	for deletions := range slices.Chunk(listDeletions(state, awaitedPlatformPrefix, ledger.ListedVersionsPrefix, deferredCellPrefix, provisionalCellPrefix, copyingResultsKey, ledger.RestoreListPrefix), restoreChunkRecords) {
 		addTransaction().Settings = deletions
 	}
 	// The lost part may have redeemed any join token.

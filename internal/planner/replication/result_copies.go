@@ -16,7 +16,7 @@ import (
 
 // requestResultCopies makes those requests, and returns the cells that have got one.
 func (m *Manager) requestResultCopies(now int64) (fetchingCells []string, err error) {
-	for _, setting := range listSettings(m.state, listedVersionsPrefix) {
+	for _, setting := range listSettings(m.state, ledger.ListedVersionsPrefix) {
 		task := m.findListedTask(setting)
 		if task == nil || hasResultRequest(m.state.Object(task.Id)) {
 			continue
