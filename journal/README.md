@@ -232,16 +232,22 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | An archive stopped for good after a rotation of the authority | [bug-archive-outlasts-its-configuration](bug-archive-outlasts-its-configuration.md) |
 | One hung server stopped the archive for 10 s | [bug-archive-stalls-on-hung-server](bug-archive-stalls-on-hung-server.md) |
 | One unavailable shard stopped the archive of the others | [bug-archive-waits-for-every-shard](bug-archive-waits-for-every-shard.md) |
+| A change of `--catch-up` dropped the waiting occurrences | [bug-changed-catch-up-loses-occurrences](bug-changed-catch-up-loses-occurrences.md) |
+| Cron lost times in the hour that daylight saving time omits | [bug-cron-loses-times-in-omitted-hour](bug-cron-loses-times-in-omitted-hour.md) |
 | A server that was cut off refused the tokens of a new key | [bug-cut-off-server-refuses-new-tokens](bug-cut-off-server-refuses-new-tokens.md) |
 | A cell's fill for a gap made no progress | [bug-gap-fill-makes-no-progress](bug-gap-fill-makes-no-progress.md) |
 | A gap used up the wait for a result on a faulty disk | [bug-gap-expires-result-on-faulty-disk](bug-gap-expires-result-on-faulty-disk.md) |
 | A cell without heat blocked the commits of healthy cells | [bug-heatless-cell-blocks-commits](bug-heatless-cell-blocks-commits.md) |
+| An hourly cron expression omitted a day without a midnight | [bug-hourly-cron-omits-day](bug-hourly-cron-omits-day.md) |
 | An ingest never completed if contacts did not overlap | [bug-ingest-needs-overlapping-contacts](bug-ingest-needs-overlapping-contacts.md) |
 | A lender stayed capped while its checkpoint was copied | [bug-lender-stays-capped-during-copy](bug-lender-stays-capped-during-copy.md) |
+| A run that a quota held back ran its first tasks again and again | [bug-pending-run-repeats-tasks](bug-pending-run-repeats-tasks.md) |
 | A recreated cluster deleted the data of the first | [bug-recreated-cluster-deletes-data](bug-recreated-cluster-deletes-data.md) |
 | The finish of a restore deleted data that its source merely lacked | [bug-finish-deletes-unknown-data](bug-finish-deletes-unknown-data.md) |
 | A forced recovery lost commits that the archive had | [bug-recovery-ignores-archive](bug-recovery-ignores-archive.md) |
 | The replacement of one lost server waited for the others | [bug-replacement-waits-for-lost-servers](bug-replacement-waits-for-lost-servers.md) |
+| A restore of another shard lost a schedule's runs | [bug-restore-loses-scheduled-runs](bug-restore-loses-scheduled-runs.md) |
+| With `--overlap skip`, a restore repeated only the first lost run | [bug-restore-skips-repeated-runs](bug-restore-skips-repeated-runs.md) |
 | The way back to an earlier release lost outputs | [bug-return-to-earlier-release](bug-return-to-earlier-release.md) |
 | An archive of small files was refused as too large | [bug-archive-of-small-files](bug-archive-of-small-files.md) |
 | A shard without platforms kept its share of artifact names | [bug-artifacts-of-emptied-shard](bug-artifacts-of-emptied-shard.md) |
@@ -304,6 +310,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A maintenance got a job rejected that would have ended before it | [bug-maintenance-rejects-earlier-job](bug-maintenance-rejects-earlier-job.md) |
 | An image's LD_PRELOAD broke every `umbra job` command | [bug-preload-breaks-job-commands](bug-preload-breaks-job-commands.md) |
 | A revoked agent blocked the rotation of the authority | [bug-revoked-agent-blocks-rotation](bug-revoked-agent-blocks-rotation.md) |
+| One tenant's large runs delayed every schedule | [bug-schedules-delay-other-tenants](bug-schedules-delay-other-tenants.md) |
+| A delayed call that had changed nothing undid a later call | [bug-unchanged-call-undoes-later-call](bug-unchanged-call-undoes-later-call.md) |
+| A webhook ignored `Retry-After` | [bug-webhook-ignores-retry-after](bug-webhook-ignores-retry-after.md) |
 | A window after a maintenance started on a lost cell | [bug-window-starts-on-lost-cell](bug-window-starts-on-lost-cell.md) |
 | A stopped job kept its decision while its cell's answer waited | [bug-saturated-leader-delays-stop](bug-saturated-leader-delays-stop.md) |
 | A report counted other platforms' gaps in a cut's acknowledgement | [bug-cut-acknowledgement-counts-other-gaps](bug-cut-acknowledgement-counts-other-gaps.md) |

@@ -29,5 +29,5 @@ Measured three times on `umbra dev` with three servers of 4 threads each, on a h
 | From the same upload until a local receiver in Python has all 10,000 events | 4.3 s | 5.2 s |
 | The latest start among 970 runs of 97 schedules that each occur every second | 0.50 s | 0.56 s |
 
-The deterministic simulation does not run the servers' loops. `recurrence/runs_test.go` therefore runs three rival leaders against a shard that loses a tenth of the calls or their responses.
-Its check fails if the shard ignores revisions.
+The deterministic simulation does not run the servers' loops, which use goroutines. `recurrence/simulation_test.go` therefore runs three rival leaders in virtual time, against modelled shards that lose a tenth of the calls or their responses,
+hold runs back by a quota, expire tasks, and are restored alone or together. It requires each task of each occurrence exactly once in the surviving history. Four planted faults show that its checks can fail.

@@ -15,14 +15,8 @@ import (
 
 	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
 )
-
-// finalRefusals maps the errors after which a client does not retry, and which a later state may lift.
-var finalRefusals = map[codes.Code]ledgerpb.Refusal{
-	codes.NotFound:           ledgerpb.Refusal_REFUSAL_NOT_FOUND,
-	codes.AlreadyExists:      ledgerpb.Refusal_REFUSAL_ALREADY_EXISTS,
-	codes.FailedPrecondition: ledgerpb.Refusal_REFUSAL_WRONG_STATE,
-}
 
 // hashCall returns a digest that all attempts of the call of ctx share, for its
 // write to target. Without an idempotency key it is random, which still
@@ -85,7 +79,7 @@ func (s *directoryCache) isCallRecorded(ctx context.Context, audit *ledgerpb.Aud
 // shard 0, so that no delayed attempt succeeds. It returns the call's outcome,
 // which is nil if an earlier attempt has succeeded.
 func (s *directoryCache) commitRefusal(ctx context.Context, audit *ledgerpb.AuditRecord, err error) error {
-	refusal, isFinal := finalRefusals[status.Code(err)]
+	refusal, isFinal := shardclient.FinalRefusals[status.Code(err)]
 	if !isFinal || audit.GetCallId() == 0 {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/cluster/auth"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/server/convert"
@@ -30,24 +31,28 @@ func (s *Server) newSchedules() *recurrence.Schedules {
 	}
 }
 
-// advanceSchedules does the work of every schedule while this server leads shard 0.
-func (s *Server) advanceSchedules(ctx context.Context) {
-	if !s.leadsFirstShard() {
-		return
-	}
-	if err := s.newSchedules().AdvanceSchedules(ctx); err != nil && ctx.Err() == nil {
-		s.logger.Info("run of a schedule postponed", "error", err)
+// advanceSchedules does the work of every schedule while this server leads shard 0. Its rounds overlap, so that no schedule waits for another.
+func (s *Server) advanceSchedules() {
+	schedules := s.newSchedules()
+	for ctx := s.lifetime; wait.Sleep(ctx, recurrence.RoundInterval); {
+		if s.leadsFirstShard() {
+			s.loops.Go(func() {
+				if err := schedules.AdvanceSchedules(ctx); err != nil && ctx.Err() == nil {
+					s.logger.Info("run of a schedule postponed", "error", err)
+				}
+			})
+		}
 	}
 }
 
 // submitAsTenant submits requests, which have one tenant, without a token.
-func (s *taskService) submitAsTenant(ctx context.Context, requests []*umbrav1.SubmitTaskRequest) []error {
+func (s *taskService) submitAsTenant(ctx context.Context, requests []*umbrav1.SubmitTaskRequest) []recurrence.SubmitResult {
 	origin := &caller{role: roleTenant, claims: &auth.Claims{Role: auth.RoleTenant, Tenant: requests[0].Tenant}}
-	errs := make([]error, len(requests))
+	results := make([]recurrence.SubmitResult, len(requests))
 	for index, entry := range s.decideRequests(context.WithValue(ctx, callerKey{}, origin), requests, submission.IgnoreFinished) {
-		errs[index] = entry.Err
+		results[index] = recurrence.SubmitResult{Shard: entry.GetShard(), TaskID: entry.Task.GetId(), Err: entry.Err}
 	}
-	return errs
+	return results
 }
 
 func (s *dataRelay) pinScheduledArtifacts(ctx context.Context, tenant string, names []string) error {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
 )
 
@@ -95,9 +97,20 @@ func TestScheduleOverlapAndOrbit(t *testing.T) {
 		}},
 	}))
 
-	skipping := c.waitForSchedule("OVERLAP_POLICY_SKIP", func(schedule *umbrav1.Schedule) bool { return schedule.SkippedCount > 2 })
+	// On a slow host, several occurrences precede the first run. Each of those gets its run, once its predecessor is cancelled.
+	var backlogCount uint64
+	skipping := c.waitForSchedule("OVERLAP_POLICY_SKIP", func(schedule *umbrav1.Schedule) bool {
+		if backlogCount == 0 && schedule.RunCount > 0 {
+			first := schedule.RecentRuns[0]
+			backlogCount = 1 + uint64(first.StartedAt.AsTime().Sub(first.OccurredAt.AsTime())/time.Second)
+		}
+		if runs := schedule.RecentRuns; schedule.RunCount < backlogCount {
+			require.Value(c.tenant.Tasks.CancelTasks(t.Context(), &umbrav1.CancelTasksRequest{Labels: map[string]string{"run": runs[len(runs)-1].Id}}))
+		}
+		return schedule.SkippedCount > 2
+	})
 	waiting := c.waitForSchedule("OVERLAP_POLICY_WAIT", func(schedule *umbrav1.Schedule) bool { return schedule.RunCount > 0 })
-	if skipping.RunCount != 1 || waiting.RunCount != 1 || waiting.SkippedCount != 0 {
+	if skipping.RunCount != backlogCount || waiting.RunCount != 1 || waiting.SkippedCount != 0 {
 		t.Errorf("schedules = {%v} and {%v}, expected one run each while that is unfinished", skipping.RecentRuns, waiting.RecentRuns)
 	}
 	require.Value(c.tenant.Tasks.CancelTasks(t.Context(), &umbrav1.CancelTasksRequest{Labels: map[string]string{"run": waiting.RecentRuns[0].Id}}))
@@ -168,4 +181,29 @@ func TestScheduleAndWebhookContinueAfterARestore(t *testing.T) {
 	}
 	c.submitRejectedTask("restored", nil)
 	receiver.waitForEvents(t, "restored", "task.rejected")
+}
+
+func TestScheduleRepeatsTheRunsThatTheRecoveryOfAnotherShardHasLost(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1, provision.Options{ShardCount: 2, Platforms: []string{"p0", "p1", "p2", "p3"}})
+	c.publishCells("p0", "p1", "p2", "p3")
+	platform := require.Value(c.operator.Cluster.GetCluster(t.Context(), &umbrav1.GetClusterRequest{})).Shards[1].Platforms[0]
+	file, config := c.createBackup(), c.nodes["s0"].config
+	schedule := newTestSchedule("tick", &umbrav1.Trigger{Cron: "@every 1s"})
+	for _, task := range schedule.Tasks {
+		task.Spec.Platforms = []string{platform}
+	}
+	require.NoError(t, c.createSchedule(schedule))
+	runs := c.waitForSchedule("tick", func(schedule *umbrav1.Schedule) bool { return schedule.RunCount > 1 }).RecentRuns
+	c.killServer("s0")
+	require.NoError(t, os.RemoveAll(directory.JoinShardPath(config.DataDirectory, 1)))
+
+	require.Value(RecoverShardWithArchive(t.Context(), config, 1, file))
+	c.startServer("s0")
+
+	for _, run := range runs {
+		require.WaitUntil(t, "the run "+run.Id+" has its tasks again", func() bool {
+			return getError(c.tenant.Tasks.GetTask(t.Context(), &umbrav1.GetTaskRequest{RequestId: run.Id + "-second"})) == nil
+		})
+	}
 }

@@ -39,7 +39,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/server/balance"
 	"github.com/kobalt-orbital/umbra/internal/server/gateway"
 	"github.com/kobalt-orbital/umbra/internal/server/quota"
-	"github.com/kobalt-orbital/umbra/internal/server/recurrence"
 	"github.com/kobalt-orbital/umbra/internal/server/router"
 	"github.com/kobalt-orbital/umbra/internal/server/serverpb"
 	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
@@ -172,7 +171,7 @@ func Start(config Config) (*Server, error) {
 	s.startLoop(cancellationIntentInterval, s.deliverCancellations)
 	s.startLoop(pinSweepInterval, s.sweepPins)
 	s.startLoop(restoredPinInterval, (&pinRestorer{localReplicas: s.localReplicas, data: s.data, phases: map[uint32]restorePhase{}}).restorePins)
-	s.startLoop(recurrence.RoundInterval, s.advanceSchedules)
+	s.loops.Go(s.advanceSchedules)
 	s.loops.Go(func() { s.newWebhooks().DeliverEvents(s.lifetime, s.leadsFirstShard) })
 	s.startLoop(tokenSweepInterval, s.sweepTokens)
 	s.startLoop(quota.RoundInterval, s.escrow.ReconcileShards)

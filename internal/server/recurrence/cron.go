@@ -15,7 +15,10 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 )
 
-const everyHourMask = 1<<24 - 1
+const (
+	everyHourMask = 1<<24 - 1
+	day           = 24 * time.Hour
+)
 
 var rangeToSundayPattern = regexp.MustCompile(`^([0-6])-7(?:/([1-7]))?$`)
 
@@ -67,26 +70,61 @@ func replaceSeventhDay(expression string) string {
 // findNext returns the first occurrence after previous, or the zero time if there is none.
 //
 // An expression that names its hours follows the wall clock, so it occurs once in an hour that the end of daylight
-// saving time repeats, and once in place of the hour that its start omits. Any other follows real time.
+// saving time repeats, and an hour later in one that its start omits. Any other follows real time.
+// The library gets only fixed offsets, since it mishandles their changes.
 func (c *cronSchedule) findNext(previous time.Time) time.Time {
 	previous = previous.In(c.location)
-	if fields, hasFields := c.schedule.(*cron.SpecSchedule); !hasFields || fields.Hour&everyHourMask == everyHourMask {
+	switch fields, hasFields := c.schedule.(*cron.SpecSchedule); {
+	case !hasFields:
 		return c.schedule.Next(previous)
+	case fields.Hour&everyHourMask == everyHourMask:
+		return c.findNextInRealTime(previous)
 	}
-	for wallClock := readWallClock(previous); ; {
+	return c.findNextOnWallClock(previous)
+}
+
+// findNextInRealTime returns the first instant after previous at which the wall clock matches.
+func (c *cronSchedule) findNextInRealTime(previous time.Time) time.Time {
+	for start := previous.Add(time.Second); ; {
+		next := c.schedule.Next(start.Add(-time.Second).In(time.FixedZone("", int(getOffset(start).Seconds()))))
+		_, end := start.ZoneBounds()
+		// On the last day of a leap year, ZoneBounds can return an end that has passed.
+		if !end.IsZero() && !end.After(start) {
+			end = end.Add(day)
+		}
+		if end.IsZero() || next.Before(end) {
+			return next
+		}
+		start = end
+	}
+}
+
+// findNextOnWallClock returns the first instant after previous that stands for a matching time of the wall clock.
+func (c *cronSchedule) findNextOnWallClock(previous time.Time) (earliest time.Time) {
+	// Near a change of the offset, that time can be earlier than the wall clock of previous.
+	wallClock := previous.UTC().Add(min(getOffset(previous.Add(-day)), getOffset(previous), getOffset(previous.Add(day))))
+	for {
 		if wallClock = c.schedule.Next(wallClock); wallClock.IsZero() {
-			return wallClock
+			return earliest
 		}
 		next := time.Date(wallClock.Year(), wallClock.Month(), wallClock.Day(), wallClock.Hour(), wallClock.Minute(), 0, 0, c.location)
 		// For an omitted time, Date may return the instant before or after the gap.
-		if next = next.Add(max(0, wallClock.Sub(readWallClock(next)))); next.After(previous) {
-			return next
+		difference := wallClock.Sub(next.Add(getOffset(next)))
+		if next = next.Add(max(0, difference)); !next.After(previous) {
+			continue
+		}
+		if earliest.IsZero() || next.Before(earliest) {
+			earliest = next
+		}
+		// Only an omitted time can come after a later one.
+		if difference == 0 {
+			return earliest
 		}
 	}
 }
 
-// readWallClock returns the time in UTC that has the date and the time of day of instant.
-func readWallClock(instant time.Time) time.Time {
+// getOffset returns by how much the wall clock of instant is ahead of UTC.
+func getOffset(instant time.Time) time.Duration {
 	_, offsetSeconds := instant.Zone()
-	return instant.UTC().Add(time.Duration(offsetSeconds) * time.Second)
+	return time.Duration(offsetSeconds) * time.Second
 }

@@ -85,7 +85,7 @@ func TestEachTimeOfAnOmittedHourOccursAnHourLater(t *testing.T) {
 	expected := []string{"2027-03-28T01:00:00Z", "2027-03-28T01:30:00Z"}
 	require.NoError(t, checkCronOccurrences(&umbrav1.Trigger{Cron: "0,30 3 * * *", TimeZone: "Europe/Berlin"}, start, expected...))
 
-	require.ExpectedFailure(t, "cron-loses-times-in-omitted-hour", checkCronOccurrences(&umbrav1.Trigger{Cron: "0,30 2 * * *", TimeZone: "Europe/Berlin"}, start, expected...))
+	require.NoError(t, checkCronOccurrences(&umbrav1.Trigger{Cron: "0,30 2 * * *", TimeZone: "Europe/Berlin"}, start, expected...))
 }
 
 func TestHourlyExpressionOccursOnADayWithoutMidnight(t *testing.T) {
@@ -93,5 +93,58 @@ func TestHourlyExpressionOccursOnADayWithoutMidnight(t *testing.T) {
 	const start = "2024-04-20T12:00:00Z"
 	require.NoError(t, checkCronOccurrences(&umbrav1.Trigger{Cron: "0 * * * THU", TimeZone: "Africa/Cairo"}, start, "2024-04-24T22:00:00Z"))
 
-	require.ExpectedFailure(t, "hourly-cron-omits-day", checkCronOccurrences(&umbrav1.Trigger{Cron: "0 * * * FRI", TimeZone: "Africa/Cairo"}, start, "2024-04-25T22:00:00Z"))
+	require.NoError(t, checkCronOccurrences(&umbrav1.Trigger{Cron: "0 * * * FRI", TimeZone: "Africa/Cairo"}, start, "2024-04-25T22:00:00Z"))
+}
+
+// listMatchingMinutes examines every minute after start and before end. The expression has the given minutes and hours, and no day but isDay.
+func listMatchingMinutes(location *time.Location, start, end time.Time, minutes, hours []int, isDay func(time.Weekday) bool) (matches []int64) {
+	for instant := start.Add(time.Minute); instant.Before(end); instant = instant.Add(time.Minute) {
+		// A named hour is also read on the clock of the day before, if the present one omits it.
+		wallClocks := []time.Time{instant.In(location)}
+		if earlierOffset := getOffset(instant.Add(-day).In(location)); hours != nil {
+			earlier := instant.UTC().Add(earlierOffset)
+			if shift := getOffset(wallClocks[0]) - earlierOffset; shift > 0 && getOffset(instant.Add(-shift).In(location)) == earlierOffset {
+				wallClocks = append(wallClocks, earlier)
+			}
+		}
+		if slices.ContainsFunc(wallClocks, func(wallClock time.Time) bool {
+			return slices.Contains(minutes, wallClock.Minute()) && (hours == nil || slices.Contains(hours, wallClock.Hour())) && isDay(wallClock.Weekday())
+		}) {
+			matches = append(matches, instant.Unix())
+		}
+	}
+	return matches
+}
+
+func TestCronAgreesWithAnExhaustiveSearchAroundChangesOfTheOffset(t *testing.T) {
+	for _, c := range []struct {
+		zone, date    string
+		repeatsAnHour bool
+	}{
+		{"Europe/Berlin", "2027-03-28", false}, {"America/New_York", "2027-03-14", false}, {"Africa/Cairo", "2027-04-30", false},
+		{"America/Santiago", "2027-09-05", false}, {"America/Nuuk", "2027-03-27", false}, {"Australia/Lord_Howe", "2027-10-03", false},
+		{"Antarctica/Troll", "2027-03-28", false}, {"Europe/Berlin", "2040-12-31", false},
+		{"Europe/Berlin", "2027-10-31", true}, {"America/Havana", "2027-11-07", true}, {"Asia/Beirut", "2027-10-31", true},
+	} {
+		change := parseTime(c.date + "T00:00:00Z")
+		start, end := change.Add(-2*day), change.Add(2*day)
+		for hoursField, hours := range map[string][]int{"*": nil, "0": {0}, "2": {2}, "1-3": {1, 2, 3}, "0,23": {0, 23}} {
+			if c.repeatsAnHour && hours != nil {
+				continue
+			}
+			for dayField, isDay := range map[string]func(time.Weekday) bool{
+				"*": func(time.Weekday) bool { return true }, fmt.Sprint(int(change.Weekday())): func(weekday time.Weekday) bool { return weekday == change.Weekday() },
+			} {
+				trigger := &umbrav1.Trigger{Cron: fmt.Sprintf("10,35 %s * * %s", hoursField, dayField), TimeZone: c.zone}
+				parsed := require.Value(parseCron(trigger))
+				var actual []int64
+				for next := parsed.findNext(start); next.Before(end); next = parsed.findNext(next) {
+					actual = append(actual, next.Unix())
+				}
+				if expected := listMatchingMinutes(parsed.location, start, end, []int{10, 35}, hours, isDay); !slices.Equal(actual, expected) {
+					t.Errorf("{%v} around %s occurs at %v, expected %v", trigger, c.date, actual, expected)
+				}
+			}
+		}
+	}
 }

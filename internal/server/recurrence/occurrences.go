@@ -24,7 +24,7 @@ const (
 	minOrbitPeriod = 10 * time.Minute
 )
 
-// takeOccurrence moves record past its trigger's next occurrence, and returns the run for that, without its start.
+// takeOccurrence moves record past its trigger's next occurrence, and returns the run for that, without its start. It sets record's PendingEntry for the run.
 // If no occurrence is due it returns nil, and may still change record.
 func (s *Schedules) takeOccurrence(ctx context.Context, record *scheduleRecord, now time.Time) (*umbrav1.ScheduleRun, error) {
 	switch trigger := record.Value.Schedule.Trigger; {
@@ -36,9 +36,20 @@ func (s *Schedules) takeOccurrence(ctx context.Context, record *scheduleRecord, 
 	return s.takeArrival(ctx, record)
 }
 
-func newRun(record *serverpb.ScheduleRecord, occurredAt time.Time) *umbrav1.ScheduleRun {
-	record.LastTime = occurredAt.UnixMilli()
-	return &umbrav1.ScheduleRun{Id: record.Schedule.Name + occurredAt.UTC().Format("-20060102T150405Z"), OccurredAt: timestamppb.New(occurredAt)}
+// newRun makes occurrence the last one of record, and returns its run.
+func newRun(record *serverpb.ScheduleRecord, occurrence *serverpb.LoggedRun) *umbrav1.ScheduleRun {
+	record.LastTime, record.PendingEntry = occurrence.OccurredAt, occurrence
+	return describeRun(record.Schedule.Name, occurrence)
+}
+
+// describeRun returns the run of occurrence, without its start and its artifact.
+func describeRun(scheduleName string, occurrence *serverpb.LoggedRun) *umbrav1.ScheduleRun {
+	occurredAt := time.UnixMilli(occurrence.OccurredAt).UTC()
+	run := &umbrav1.ScheduleRun{Id: scheduleName + occurredAt.Format("-20060102T150405Z"), OccurredAt: timestamppb.New(occurredAt)}
+	if occurrence.ArrivalSequence != 0 {
+		run.Id += fmt.Sprintf("-%d.%d", occurrence.ArrivalShard, occurrence.ArrivalSequence)
+	}
+	return run
 }
 
 func isDue(schedule *umbrav1.Schedule, now time.Time) bool {
@@ -62,7 +73,7 @@ func takeCronOccurrence(record *serverpb.ScheduleRecord, now time.Time) (*umbrav
 		}
 		if catchUp == umbrav1.CatchUpPolicy_CATCH_UP_POLICY_ALL ||
 			!isDue(schedule, now) && (catchUp == umbrav1.CatchUpPolicy_CATCH_UP_POLICY_LATEST || now.Sub(occurredAt) <= maxLateness) {
-			return newRun(record, occurredAt), nil
+			return newRun(record, &serverpb.LoggedRun{OccurredAt: occurredAt.UnixMilli()}), nil
 		}
 	}
 	return nil, nil
@@ -72,7 +83,7 @@ func takeCronOccurrence(record *serverpb.ScheduleRecord, now time.Time) (*umbrav
 func (s *Schedules) takeOrbitOccurrence(ctx context.Context, record *serverpb.ScheduleRecord, now time.Time) (*umbrav1.ScheduleRun, error) {
 	schedule := record.Schedule
 	if isDue(schedule, now) {
-		run := newRun(record, schedule.NextTime.AsTime())
+		run := newRun(record, &serverpb.LoggedRun{OccurredAt: schedule.NextTime.AsTime().UnixMilli()})
 		schedule.NextTime = nil
 		return run, nil
 	} else if schedule.NextTime != nil {
@@ -115,8 +126,8 @@ func (s *Schedules) takeArrival(ctx context.Context, record *scheduleRecord) (*u
 		return nil, firstErr
 	}
 	positions[oldestShard] = oldest.ArrivalSequence
-	run := newRun(record.Value, time.UnixMilli(oldest.ArrivedAt))
-	run.Id, run.Artifact = fmt.Sprintf("%s-%d.%d", run.Id, oldestShard, oldest.ArrivalSequence), oldest.Name
+	run := newRun(record.Value, &serverpb.LoggedRun{OccurredAt: oldest.ArrivedAt, ArrivalShard: oldestShard, ArrivalSequence: oldest.ArrivalSequence})
+	run.Artifact = oldest.Name
 	return run, nil
 }
 

@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"math/big"
 	"slices"
 	"strings"
-	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -16,104 +16,73 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/server/serverpb"
 	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
 )
 
-// RoundInterval is the time between two calls of AdvanceSchedules.
-const RoundInterval = 500 * time.Millisecond
-
 const (
-	maxConcurrentSchedules = 64
-	// maxTurnTime is for how long a schedule that is catching up starts further runs in one round.
-	maxTurnTime    = 2 * time.Second
 	submissionSize = 1024
 	maxRecentRuns  = 10
 	maxErrorBytes  = 512
 )
 
-// AdvanceSchedules submits the runs that are due. Calls on several servers may overlap.
-func (s *Schedules) AdvanceSchedules(ctx context.Context) error {
-	records, err := s.getRecords().ListRecords(ctx, "")
-	if len(records) == 0 {
-		return err
-	}
+// startRun gives record a pending run if one is due: a run that a restore has lost, or else that of the next occurrence, which it may also skip.
+// It may change record without that.
+func (s *Schedules) startRun(ctx context.Context, record *scheduleRecord) error {
 	now, err := s.readTime(ctx)
 	if err != nil {
 		return err
 	}
-	var turns errgroup.Group
-	turns.SetLimit(maxConcurrentSchedules)
-	for _, record := range records {
-		if schedule := record.Value.Schedule; record.Value.PendingRun == nil && schedule.NextTime != nil && !isDue(schedule, now) {
-			continue
-		}
-		turns.Go(func() error {
-			if err := s.advanceSchedule(ctx, record); err != nil && status.Code(err) != codes.Aborted {
-				return fmt.Errorf("schedule %q of tenant %q: %w", record.Name, record.Tenant, err)
-			}
-			return nil
-		})
+	if len(record.Value.LostIds) > 0 {
+		return s.repeatLostRun(ctx, record, now)
 	}
-	return turns.Wait()
-}
-
-func (s *Schedules) readTime(ctx context.Context) (time.Time, error) {
-	result, err := s.Shards.Query(ctx, 0, &shardpb.Query{Kind: &shardpb.Query_Policy{Policy: true}})
-	return time.UnixMilli(result.GetTime()), err
-}
-
-// advanceSchedule commits one step of record after another.
-func (s *Schedules) advanceSchedule(ctx context.Context, record *scheduleRecord) error {
-	for startedAt := time.Now(); record.Revision != 0; {
-		step := s.submitPendingRun
-		if record.Value.PendingRun == nil {
-			if step = s.startRun; time.Since(startedAt) > maxTurnTime {
-				return nil
-			}
-		}
-		hasChanged, err := step(ctx, record)
-		if !hasChanged || err != nil {
-			return err
-		}
-		if err := s.getRecords().WriteRecord(ctx, record); err != nil {
-			return err
-		}
-		if record, err = s.getRecords().ReadRecord(ctx, record.Key); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// startRun makes the next occurrence of record its pending run, or skips it. It reports whether record is to be written.
-func (s *Schedules) startRun(ctx context.Context, record *scheduleRecord) (bool, error) {
-	now, err := s.readTime(ctx)
-	if err != nil {
-		return false, err
-	}
-	previous, schedule := proto.CloneOf(record.Value), record.Value.Schedule
+	previous := proto.CloneOf(record.Value)
 	run, err := s.takeOccurrence(ctx, record, now)
 	if run == nil {
-		return !proto.Equal(previous, record.Value), err
+		return err
 	}
 	run.StartedAt = timestamppb.New(now)
-	if schedule.Overlap != umbrav1.OverlapPolicy_OVERLAP_POLICY_ALLOW && record.Value.LastRunId != "" {
-		if run.Skipped, err = s.hasUnfinishedTask(ctx, record.Tenant, record.Value.LastRunId); err != nil {
-			return false, err
+	overlaps, err := s.overlapsLastRun(ctx, record, run)
+	if err == nil {
+		run.Skipped, err = s.isSkipped(ctx, record.Value, run, overlaps)
+	}
+	switch value := record.Value; {
+	case err != nil || overlaps && !run.Skipped:
+		record.Value = previous
+	case run.Skipped:
+		value.PendingEntry = nil
+		value.Schedule.SkippedCount++
+		addRecentRun(value.Schedule, run)
+	default:
+		value.PendingRun = run
+		if value.LastTime > value.BacklogUntil {
+			value.BacklogUntil = now.UnixMilli()
 		}
 	}
-	switch {
-	case !run.Skipped:
-		record.Value.PendingRun = run
-	case schedule.Overlap == umbrav1.OverlapPolicy_OVERLAP_POLICY_WAIT:
-		return false, nil
-	default:
-		schedule.SkippedCount++
-		addRecentRun(schedule, run)
+	return err
+}
+
+// overlapsLastRun reports whether the overlap policy forbids run to start now.
+func (s *Schedules) overlapsLastRun(ctx context.Context, record *scheduleRecord, run *umbrav1.ScheduleRun) (bool, error) {
+	if lastRunID := record.Value.LastRunId; record.Value.Schedule.Overlap != umbrav1.OverlapPolicy_OVERLAP_POLICY_ALLOW && lastRunID != "" && lastRunID != run.Id {
+		return s.hasUnfinishedTask(ctx, record.Tenant, lastRunID)
 	}
-	return true, nil
+	return false, nil
+}
+
+// isSkipped reports whether the overlap policy drops run, because the schedule was busy at the time of its occurrence.
+//
+// Occurrences that pass in an outage form a backlog, whose runs wait for each other. The schedule is busy from the first of those until the last has finished.
+// A restore has lost the ends of runs, so every occurrence before it belongs to the backlog.
+func (s *Schedules) isSkipped(ctx context.Context, record *serverpb.ScheduleRecord, run *umbrav1.ScheduleRun, overlaps bool) (bool, error) {
+	occurredAt := run.OccurredAt.AsTime().UnixMilli()
+	if record.Schedule.Overlap != umbrav1.OverlapPolicy_OVERLAP_POLICY_SKIP || occurredAt <= record.BacklogUntil || !overlaps && occurredAt > record.LastRunStartedAt {
+		return false, nil
+	}
+	restoreTime, err := s.readRestores(ctx)
+	return occurredAt > restoreTime, err
 }
 
 func addRecentRun(schedule *umbrav1.Schedule, run *umbrav1.ScheduleRun) {
@@ -134,31 +103,94 @@ func (s *Schedules) hasUnfinishedTask(ctx context.Context, tenant, runID string)
 	return slices.Contains(hasTask, true), err
 }
 
-// submitPendingRun ends the pending run of record once each of its tasks exists, or has been refused for good.
-func (s *Schedules) submitPendingRun(ctx context.Context, record *scheduleRecord) (bool, error) {
+// submitPendingRun submits the tasks that the pending run of record lacks, and notes those that need no further attempt even if it returns an error.
+// Once none is left it ends the run, and returns the settings to write with record.
+func (s *Schedules) submitPendingRun(ctx context.Context, record *scheduleRecord) ([]*ledgerpb.Setting, error) {
 	storedBody, err := s.getBodies().ReadRecord(ctx, record.Key)
 	if err != nil || !belongsToRecord(storedBody, record) {
-		return false, err
+		return nil, err
 	}
 	body, err := s.openBody(storedBody)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
-	run := record.Value.PendingRun
-	for requests := range slices.Chunk(buildRequests(record.Key, body.Tasks, run), submissionSize) {
-		for index, err := range s.SubmitRequests(ctx, requests) {
-			switch failure := status.Convert(err); failure.Code() {
-			case codes.OK, codes.AlreadyExists: // After a restore, a run is repeated with a later start than its tasks have.
-			case codes.InvalidArgument, codes.FailedPrecondition, codes.NotFound:
-				message := fmt.Sprintf("task %q: %s", requests[index].RequestId, failure.Message())
+	value, run := record.Value, record.Value.PendingRun
+	requests, submitted := buildRequests(record.Key, body.Tasks, run), new(big.Int).SetBytes(value.SubmittedTasks)
+	var missingIndexes []int
+	for index := range requests {
+		if submitted.Bit(index) == 0 {
+			missingIndexes = append(missingIndexes, index)
+		}
+	}
+	for indexes := range slices.Chunk(missingIndexes, submissionSize) {
+		batch := make([]*umbrav1.SubmitTaskRequest, len(indexes))
+		for position, index := range indexes {
+			batch[position] = requests[index]
+		}
+		var firstErr error
+		for position, result := range s.submitBatch(ctx, batch) {
+			switch failure := status.Convert(result.Err); failure.Code() {
+			case codes.OK:
+				addTaskID(value.PendingEntry, result.Shard, result.TaskID)
+			case codes.InvalidArgument, codes.FailedPrecondition, codes.NotFound, codes.AlreadyExists:
+				message := fmt.Sprintf("task %q: %s", batch[position].RequestId, failure.Message())
 				run.Error = cmp.Or(run.Error, strings.ToValidUTF8(message[:min(len(message), maxErrorBytes)], ""))
 			default:
-				return false, err
+				firstErr = cmp.Or(firstErr, result.Err)
+				continue
+			}
+			submitted.SetBit(submitted, indexes[position], 1)
+		}
+		// A later batch may depend on a task of this one.
+		if value.SubmittedTasks = submitted.Bytes(); firstErr != nil {
+			return nil, firstErr
+		}
+	}
+	writes, err := s.logPendingRun(ctx, record)
+	if err != nil {
+		return nil, err
+	}
+	if value.RepeatedPosition == nil {
+		value.Schedule.RunCount++
+		addRecentRun(value.Schedule, run)
+	} else if index := slices.IndexFunc(value.Schedule.RecentRuns, func(recent *umbrav1.ScheduleRun) bool { return recent.Id == run.Id }); index >= 0 {
+		value.Schedule.RecentRuns[index] = run
+	}
+	value.LastRunId, value.LastRunStartedAt = run.Id, run.StartedAt.AsTime().UnixMilli()
+	value.PendingRun, value.PendingEntry, value.SubmittedTasks, value.RepeatedPosition = nil, nil, nil, nil
+	return writes, nil
+}
+
+// submitBatch is SubmitRequests, but takes a task with another spec for that of its request: a run that is repeated after a restore has a later start.
+func (s *Schedules) submitBatch(ctx context.Context, requests []*umbrav1.SubmitTaskRequest) []SubmitResult {
+	results := s.SubmitRequests(ctx, requests)
+	conflictsByShard := map[uint32][]int{}
+	for index, result := range results {
+		if status.Code(result.Err) == codes.AlreadyExists {
+			conflictsByShard[result.Shard] = append(conflictsByShard[result.Shard], index)
+		}
+	}
+	for _, shard := range slices.Sorted(maps.Keys(conflictsByShard)) {
+		indexes := conflictsByShard[shard]
+		keys := &shardpb.TaskKeys{}
+		for _, index := range indexes {
+			keys.Keys = append(keys.Keys, &ledgerpb.TaskKey{Tenant: requests[index].Tenant, RequestId: requests[index].RequestId})
+		}
+		found, err := s.Shards.Query(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Requests{Requests: keys}})
+		if err == nil && found.Reconciling {
+			err = status.Errorf(codes.Unavailable, "shard %d is being restored, and has lost a task of the run", shard)
+		}
+		taskIDs := map[string]uint64{}
+		for _, task := range found.GetTasks() {
+			taskIDs[task.RequestId] = task.Id
+		}
+		for _, index := range indexes {
+			if taskID, isFound := taskIDs[requests[index].RequestId]; isFound {
+				results[index].TaskID, results[index].Err = taskID, nil
+			} else if err != nil {
+				results[index].Err = err
 			}
 		}
 	}
-	record.Value.PendingRun, record.Value.LastRunId = nil, run.Id
-	record.Value.Schedule.RunCount++
-	addRecentRun(record.Value.Schedule, run)
-	return true, nil
+	return results
 }

@@ -2,7 +2,8 @@
 //
 // A run is first committed to its schedule's record, together with the trigger's new position. Its tasks are then
 // submitted until all exist. Their request IDs and specs follow from the run, so the ledger deduplicates what
-// two leaders, or two attempts, submit. See journal/schedules-and-webhooks.md.
+// two leaders, or two attempts, submit. A restore of shard 0 returns the trigger to an earlier position. For the restore
+// of another shard, a log has the ids of each run's tasks. See journal/schedules-and-webhooks.md.
 package recurrence
 
 import (
@@ -41,11 +42,21 @@ type scheduleRecord = tenantstore.Record[*serverpb.ScheduleRecord]
 type Schedules struct {
 	Shards   shardclient.Client
 	LoadView func() *directory.View
-	// SubmitRequests submits requests in order, and returns the error of each.
-	SubmitRequests func(ctx context.Context, requests []*umbrav1.SubmitTaskRequest) []error
+	// SubmitRequests submits requests in order, and returns the result of each.
+	SubmitRequests func(ctx context.Context, requests []*umbrav1.SubmitTaskRequest) []SubmitResult
 	// PinArtifacts keeps the tenant's artifacts until a scan finds that neither a task nor ListArtifacts has them.
 	PinArtifacts     func(ctx context.Context, tenant string, names []string) error
 	DescribePlatform func(ctx context.Context, name string) (*umbrav1.Platform, error)
+
+	turns    turnSet
+	restores restoreCache
+}
+
+// SubmitResult has the id of a task on its shard, or an error. Shard is also set with codes.AlreadyExists.
+type SubmitResult struct {
+	Shard  uint32
+	TaskID uint64
+	Err    error
 }
 
 func newRecordStore(shards shardclient.Client) tenantstore.Store[*serverpb.ScheduleRecord] {
@@ -149,11 +160,14 @@ func (s *Schedules) checkReplacement(ctx context.Context, record *scheduleRecord
 	return false, nil
 }
 
-// setDefinition changes record. A new trigger starts at the present.
+// setDefinition changes record. A trigger with other occurrences starts at the present.
 func (s *Schedules) setDefinition(ctx context.Context, record *serverpb.ScheduleRecord, definition *umbrav1.Schedule) error {
 	record.Schedule = cmp.Or(record.Schedule, &umbrav1.Schedule{Name: definition.Name})
 	schedule, trigger := record.Schedule, definition.Trigger
 	schedule.Overlap = definition.Overlap
+	if schedule.Trigger != nil {
+		schedule.Trigger.CatchUp = trigger.CatchUp
+	}
 	if proto.Equal(schedule.Trigger, trigger) {
 		return nil
 	}
@@ -256,7 +270,8 @@ func (s *Schedules) DeleteSchedule(ctx context.Context, call tenantstore.Call, k
 		} else if record.Revision == 0 {
 			return nil, s.getRecords().NewNotFoundError(key)
 		}
-		return []*ledgerpb.Setting{s.getRecords().NewDeletion(record), s.getBodies().NewDeletion(body)}, nil
+		deletions, err := s.planPageDeletions(ctx, key)
+		return append(deletions, s.getRecords().NewDeletion(record), s.getBodies().NewDeletion(body)), err
 	})
 }
 

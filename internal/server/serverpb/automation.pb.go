@@ -39,9 +39,26 @@ type ScheduleRecord struct {
 	// The run whose tasks are being submitted, or nil.
 	PendingRun *v1.ScheduleRun `protobuf:"bytes,5,opt,name=pending_run,json=pendingRun,proto3" json:"pending_run,omitempty"`
 	// The ID of the last run that was not skipped.
-	LastRunId     string `protobuf:"bytes,6,opt,name=last_run_id,json=lastRunId,proto3" json:"last_run_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastRunId        string `protobuf:"bytes,6,opt,name=last_run_id,json=lastRunId,proto3" json:"last_run_id,omitempty"`
+	LastRunStartedAt int64  `protobuf:"varint,7,opt,name=last_run_started_at,json=lastRunStartedAt,proto3" json:"last_run_started_at,omitempty"`
+	// The overlap policy skips no occurrence up to this time, because no run was unfinished when it passed.
+	BacklogUntil int64 `protobuf:"varint,8,opt,name=backlog_until,json=backlogUntil,proto3" json:"backlog_until,omitempty"`
+	// Bit i is set once task i of pending_run exists, or has been refused for good.
+	SubmittedTasks []byte `protobuf:"bytes,9,opt,name=submitted_tasks,json=submittedTasks,proto3" json:"submitted_tasks,omitempty"`
+	// What the run log gets for pending_run. It is nil if an earlier release has started that run.
+	PendingEntry *LoggedRun `protobuf:"bytes,10,opt,name=pending_entry,json=pendingEntry,proto3" json:"pending_entry,omitempty"`
+	// Set if pending_run repeats the entry at this position of the run log.
+	RepeatedPosition *RunLogPosition `protobuf:"bytes,11,opt,name=repeated_position,json=repeatedPosition,proto3" json:"repeated_position,omitempty"`
+	// The run log consists of the last of page_count stored pages, and of last_page.
+	PageCount uint64      `protobuf:"varint,12,opt,name=page_count,json=pageCount,proto3" json:"page_count,omitempty"`
+	LastPage  *RunLogPage `protobuf:"bytes,13,opt,name=last_page,json=lastPage,proto3" json:"last_page,omitempty"`
+	// The ranges that restores have lost in each shard's present history, as far as lost_ids has had them.
+	KnownLostIds []*TaskIdRange `protobuf:"bytes,14,rep,name=known_lost_ids,json=knownLostIds,proto3" json:"known_lost_ids,omitempty"`
+	// The run log is being searched for tasks in these ranges, from search_position on.
+	LostIds        []*TaskIdRange  `protobuf:"bytes,15,rep,name=lost_ids,json=lostIds,proto3" json:"lost_ids,omitempty"`
+	SearchPosition *RunLogPosition `protobuf:"bytes,16,opt,name=search_position,json=searchPosition,proto3" json:"search_position,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ScheduleRecord) Reset() {
@@ -116,6 +133,304 @@ func (x *ScheduleRecord) GetLastRunId() string {
 	return ""
 }
 
+func (x *ScheduleRecord) GetLastRunStartedAt() int64 {
+	if x != nil {
+		return x.LastRunStartedAt
+	}
+	return 0
+}
+
+func (x *ScheduleRecord) GetBacklogUntil() int64 {
+	if x != nil {
+		return x.BacklogUntil
+	}
+	return 0
+}
+
+func (x *ScheduleRecord) GetSubmittedTasks() []byte {
+	if x != nil {
+		return x.SubmittedTasks
+	}
+	return nil
+}
+
+func (x *ScheduleRecord) GetPendingEntry() *LoggedRun {
+	if x != nil {
+		return x.PendingEntry
+	}
+	return nil
+}
+
+func (x *ScheduleRecord) GetRepeatedPosition() *RunLogPosition {
+	if x != nil {
+		return x.RepeatedPosition
+	}
+	return nil
+}
+
+func (x *ScheduleRecord) GetPageCount() uint64 {
+	if x != nil {
+		return x.PageCount
+	}
+	return 0
+}
+
+func (x *ScheduleRecord) GetLastPage() *RunLogPage {
+	if x != nil {
+		return x.LastPage
+	}
+	return nil
+}
+
+func (x *ScheduleRecord) GetKnownLostIds() []*TaskIdRange {
+	if x != nil {
+		return x.KnownLostIds
+	}
+	return nil
+}
+
+func (x *ScheduleRecord) GetLostIds() []*TaskIdRange {
+	if x != nil {
+		return x.LostIds
+	}
+	return nil
+}
+
+func (x *ScheduleRecord) GetSearchPosition() *RunLogPosition {
+	if x != nil {
+		return x.SearchPosition
+	}
+	return nil
+}
+
+// LoggedRun is what it takes to find out that a restore has lost tasks of a run, and to repeat it.
+type LoggedRun struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	OccurredAt int64                  `protobuf:"varint,1,opt,name=occurred_at,json=occurredAt,proto3" json:"occurred_at,omitempty"`
+	// The position of the artifact that caused it. Without one, arrival_sequence is 0.
+	ArrivalShard    uint32 `protobuf:"varint,2,opt,name=arrival_shard,json=arrivalShard,proto3" json:"arrival_shard,omitempty"`
+	ArrivalSequence uint64 `protobuf:"varint,3,opt,name=arrival_sequence,json=arrivalSequence,proto3" json:"arrival_sequence,omitempty"`
+	// One range for each shard that has some of its tasks.
+	TaskIds       []*TaskIdRange `protobuf:"bytes,4,rep,name=task_ids,json=taskIds,proto3" json:"task_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoggedRun) Reset() {
+	*x = LoggedRun{}
+	mi := &file_server_serverpb_automation_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoggedRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoggedRun) ProtoMessage() {}
+
+func (x *LoggedRun) ProtoReflect() protoreflect.Message {
+	mi := &file_server_serverpb_automation_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoggedRun.ProtoReflect.Descriptor instead.
+func (*LoggedRun) Descriptor() ([]byte, []int) {
+	return file_server_serverpb_automation_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LoggedRun) GetOccurredAt() int64 {
+	if x != nil {
+		return x.OccurredAt
+	}
+	return 0
+}
+
+func (x *LoggedRun) GetArrivalShard() uint32 {
+	if x != nil {
+		return x.ArrivalShard
+	}
+	return 0
+}
+
+func (x *LoggedRun) GetArrivalSequence() uint64 {
+	if x != nil {
+		return x.ArrivalSequence
+	}
+	return 0
+}
+
+func (x *LoggedRun) GetTaskIds() []*TaskIdRange {
+	if x != nil {
+		return x.TaskIds
+	}
+	return nil
+}
+
+// TaskIdRange has the values of umbra.ledger.Task.id from first to last on a shard.
+type TaskIdRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	First         uint64                 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TaskIdRange) Reset() {
+	*x = TaskIdRange{}
+	mi := &file_server_serverpb_automation_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TaskIdRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TaskIdRange) ProtoMessage() {}
+
+func (x *TaskIdRange) ProtoReflect() protoreflect.Message {
+	mi := &file_server_serverpb_automation_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TaskIdRange.ProtoReflect.Descriptor instead.
+func (*TaskIdRange) Descriptor() ([]byte, []int) {
+	return file_server_serverpb_automation_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TaskIdRange) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *TaskIdRange) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *TaskIdRange) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+type RunLogPage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Runs          []*LoggedRun           `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RunLogPage) Reset() {
+	*x = RunLogPage{}
+	mi := &file_server_serverpb_automation_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunLogPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunLogPage) ProtoMessage() {}
+
+func (x *RunLogPage) ProtoReflect() protoreflect.Message {
+	mi := &file_server_serverpb_automation_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunLogPage.ProtoReflect.Descriptor instead.
+func (*RunLogPage) Descriptor() ([]byte, []int) {
+	return file_server_serverpb_automation_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RunLogPage) GetRuns() []*LoggedRun {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+type RunLogPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Page          uint64                 `protobuf:"varint,1,opt,name=page,proto3" json:"page,omitempty"`
+	Index         uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RunLogPosition) Reset() {
+	*x = RunLogPosition{}
+	mi := &file_server_serverpb_automation_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunLogPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunLogPosition) ProtoMessage() {}
+
+func (x *RunLogPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_server_serverpb_automation_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunLogPosition.ProtoReflect.Descriptor instead.
+func (*RunLogPosition) Descriptor() ([]byte, []int) {
+	return file_server_serverpb_automation_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RunLogPosition) GetPage() uint64 {
+	if x != nil {
+		return x.Page
+	}
+	return 0
+}
+
+func (x *RunLogPosition) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // ScheduleBody is stored compressed, in a Ciphertext.
 type ScheduleBody struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -127,7 +442,7 @@ type ScheduleBody struct {
 
 func (x *ScheduleBody) Reset() {
 	*x = ScheduleBody{}
-	mi := &file_server_serverpb_automation_proto_msgTypes[1]
+	mi := &file_server_serverpb_automation_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -139,7 +454,7 @@ func (x *ScheduleBody) String() string {
 func (*ScheduleBody) ProtoMessage() {}
 
 func (x *ScheduleBody) ProtoReflect() protoreflect.Message {
-	mi := &file_server_serverpb_automation_proto_msgTypes[1]
+	mi := &file_server_serverpb_automation_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -152,7 +467,7 @@ func (x *ScheduleBody) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleBody.ProtoReflect.Descriptor instead.
 func (*ScheduleBody) Descriptor() ([]byte, []int) {
-	return file_server_serverpb_automation_proto_rawDescGZIP(), []int{1}
+	return file_server_serverpb_automation_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ScheduleBody) GetTasks() []*v1.ScheduledTask {
@@ -170,14 +485,16 @@ type WebhookRecord struct {
 	// A WebhookTarget.
 	Target *ledgerpb.Ciphertext `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
 	// By shard. A shard without an entry was added later, and is read from its start.
-	Positions     map[uint32]*FeedPosition `protobuf:"bytes,3,rep,name=positions,proto3" json:"positions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Positions map[uint32]*FeedPosition `protobuf:"bytes,3,rep,name=positions,proto3" json:"positions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The end of the last Retry-After of the receiver.
+	RetryAt       int64 `protobuf:"varint,4,opt,name=retry_at,json=retryAt,proto3" json:"retry_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WebhookRecord) Reset() {
 	*x = WebhookRecord{}
-	mi := &file_server_serverpb_automation_proto_msgTypes[2]
+	mi := &file_server_serverpb_automation_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -189,7 +506,7 @@ func (x *WebhookRecord) String() string {
 func (*WebhookRecord) ProtoMessage() {}
 
 func (x *WebhookRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_server_serverpb_automation_proto_msgTypes[2]
+	mi := &file_server_serverpb_automation_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -202,7 +519,7 @@ func (x *WebhookRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WebhookRecord.ProtoReflect.Descriptor instead.
 func (*WebhookRecord) Descriptor() ([]byte, []int) {
-	return file_server_serverpb_automation_proto_rawDescGZIP(), []int{2}
+	return file_server_serverpb_automation_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WebhookRecord) GetWebhook() *v1.Webhook {
@@ -226,6 +543,13 @@ func (x *WebhookRecord) GetPositions() map[uint32]*FeedPosition {
 	return nil
 }
 
+func (x *WebhookRecord) GetRetryAt() int64 {
+	if x != nil {
+		return x.RetryAt
+	}
+	return 0
+}
+
 type WebhookTarget struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Url           string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
@@ -236,7 +560,7 @@ type WebhookTarget struct {
 
 func (x *WebhookTarget) Reset() {
 	*x = WebhookTarget{}
-	mi := &file_server_serverpb_automation_proto_msgTypes[3]
+	mi := &file_server_serverpb_automation_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -248,7 +572,7 @@ func (x *WebhookTarget) String() string {
 func (*WebhookTarget) ProtoMessage() {}
 
 func (x *WebhookTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_server_serverpb_automation_proto_msgTypes[3]
+	mi := &file_server_serverpb_automation_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -261,7 +585,7 @@ func (x *WebhookTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WebhookTarget.ProtoReflect.Descriptor instead.
 func (*WebhookTarget) Descriptor() ([]byte, []int) {
-	return file_server_serverpb_automation_proto_rawDescGZIP(), []int{3}
+	return file_server_serverpb_automation_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WebhookTarget) GetUrl() string {
@@ -291,7 +615,7 @@ type FeedPosition struct {
 
 func (x *FeedPosition) Reset() {
 	*x = FeedPosition{}
-	mi := &file_server_serverpb_automation_proto_msgTypes[4]
+	mi := &file_server_serverpb_automation_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -303,7 +627,7 @@ func (x *FeedPosition) String() string {
 func (*FeedPosition) ProtoMessage() {}
 
 func (x *FeedPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_server_serverpb_automation_proto_msgTypes[4]
+	mi := &file_server_serverpb_automation_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -316,7 +640,7 @@ func (x *FeedPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedPosition.ProtoReflect.Descriptor instead.
 func (*FeedPosition) Descriptor() ([]byte, []int) {
-	return file_server_serverpb_automation_proto_rawDescGZIP(), []int{4}
+	return file_server_serverpb_automation_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FeedPosition) GetSequence() uint64 {
@@ -344,7 +668,7 @@ var File_server_serverpb_automation_proto protoreflect.FileDescriptor
 
 const file_server_serverpb_automation_proto_rawDesc = "" +
 	"\n" +
-	" server/serverpb/automation.proto\x12\fumbra.server\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x17umbra/v1/schedule.proto\x1a\x16umbra/v1/webhook.proto\"\xf9\x02\n" +
+	" server/serverpb/automation.proto\x12\fumbra.server\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x17umbra/v1/schedule.proto\x1a\x16umbra/v1/webhook.proto\"\x93\a\n" +
 	"\x0eScheduleRecord\x12.\n" +
 	"\bschedule\x18\x01 \x01(\v2\x12.umbra.v1.ScheduleR\bschedule\x12\x1c\n" +
 	"\tartifacts\x18\x02 \x03(\tR\tartifacts\x12\x1b\n" +
@@ -352,16 +676,45 @@ const file_server_serverpb_automation_proto_rawDesc = "" +
 	"\x11arrival_sequences\x18\x04 \x03(\v22.umbra.server.ScheduleRecord.ArrivalSequencesEntryR\x10arrivalSequences\x126\n" +
 	"\vpending_run\x18\x05 \x01(\v2\x15.umbra.v1.ScheduleRunR\n" +
 	"pendingRun\x12\x1e\n" +
-	"\vlast_run_id\x18\x06 \x01(\tR\tlastRunId\x1aC\n" +
+	"\vlast_run_id\x18\x06 \x01(\tR\tlastRunId\x12-\n" +
+	"\x13last_run_started_at\x18\a \x01(\x03R\x10lastRunStartedAt\x12#\n" +
+	"\rbacklog_until\x18\b \x01(\x03R\fbacklogUntil\x12'\n" +
+	"\x0fsubmitted_tasks\x18\t \x01(\fR\x0esubmittedTasks\x12<\n" +
+	"\rpending_entry\x18\n" +
+	" \x01(\v2\x17.umbra.server.LoggedRunR\fpendingEntry\x12I\n" +
+	"\x11repeated_position\x18\v \x01(\v2\x1c.umbra.server.RunLogPositionR\x10repeatedPosition\x12\x1d\n" +
+	"\n" +
+	"page_count\x18\f \x01(\x04R\tpageCount\x125\n" +
+	"\tlast_page\x18\r \x01(\v2\x18.umbra.server.RunLogPageR\blastPage\x12?\n" +
+	"\x0eknown_lost_ids\x18\x0e \x03(\v2\x19.umbra.server.TaskIdRangeR\fknownLostIds\x124\n" +
+	"\blost_ids\x18\x0f \x03(\v2\x19.umbra.server.TaskIdRangeR\alostIds\x12E\n" +
+	"\x0fsearch_position\x18\x10 \x01(\v2\x1c.umbra.server.RunLogPositionR\x0esearchPosition\x1aC\n" +
 	"\x15ArrivalSequencesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"=\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb2\x01\n" +
+	"\tLoggedRun\x12\x1f\n" +
+	"\voccurred_at\x18\x01 \x01(\x03R\n" +
+	"occurredAt\x12#\n" +
+	"\rarrival_shard\x18\x02 \x01(\rR\farrivalShard\x12)\n" +
+	"\x10arrival_sequence\x18\x03 \x01(\x04R\x0farrivalSequence\x124\n" +
+	"\btask_ids\x18\x04 \x03(\v2\x19.umbra.server.TaskIdRangeR\ataskIds\"M\n" +
+	"\vTaskIdRange\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\x04R\x04last\"9\n" +
+	"\n" +
+	"RunLogPage\x12+\n" +
+	"\x04runs\x18\x01 \x03(\v2\x17.umbra.server.LoggedRunR\x04runs\":\n" +
+	"\x0eRunLogPosition\x12\x12\n" +
+	"\x04page\x18\x01 \x01(\x04R\x04page\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\"=\n" +
 	"\fScheduleBody\x12-\n" +
-	"\x05tasks\x18\x01 \x03(\v2\x17.umbra.v1.ScheduledTaskR\x05tasks\"\x92\x02\n" +
+	"\x05tasks\x18\x01 \x03(\v2\x17.umbra.v1.ScheduledTaskR\x05tasks\"\xad\x02\n" +
 	"\rWebhookRecord\x12+\n" +
 	"\awebhook\x18\x01 \x01(\v2\x11.umbra.v1.WebhookR\awebhook\x120\n" +
 	"\x06target\x18\x02 \x01(\v2\x18.umbra.ledger.CiphertextR\x06target\x12H\n" +
-	"\tpositions\x18\x03 \x03(\v2*.umbra.server.WebhookRecord.PositionsEntryR\tpositions\x1aX\n" +
+	"\tpositions\x18\x03 \x03(\v2*.umbra.server.WebhookRecord.PositionsEntryR\tpositions\x12\x19\n" +
+	"\bretry_at\x18\x04 \x01(\x03R\aretryAt\x1aX\n" +
 	"\x0ePositionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x120\n" +
 	"\x05value\x18\x02 \x01(\v2\x1a.umbra.server.FeedPositionR\x05value:\x028\x01\"9\n" +
@@ -386,35 +739,47 @@ func file_server_serverpb_automation_proto_rawDescGZIP() []byte {
 	return file_server_serverpb_automation_proto_rawDescData
 }
 
-var file_server_serverpb_automation_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_server_serverpb_automation_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_server_serverpb_automation_proto_goTypes = []any{
 	(*ScheduleRecord)(nil),      // 0: umbra.server.ScheduleRecord
-	(*ScheduleBody)(nil),        // 1: umbra.server.ScheduleBody
-	(*WebhookRecord)(nil),       // 2: umbra.server.WebhookRecord
-	(*WebhookTarget)(nil),       // 3: umbra.server.WebhookTarget
-	(*FeedPosition)(nil),        // 4: umbra.server.FeedPosition
-	nil,                         // 5: umbra.server.ScheduleRecord.ArrivalSequencesEntry
-	nil,                         // 6: umbra.server.WebhookRecord.PositionsEntry
-	(*v1.Schedule)(nil),         // 7: umbra.v1.Schedule
-	(*v1.ScheduleRun)(nil),      // 8: umbra.v1.ScheduleRun
-	(*v1.ScheduledTask)(nil),    // 9: umbra.v1.ScheduledTask
-	(*v1.Webhook)(nil),          // 10: umbra.v1.Webhook
-	(*ledgerpb.Ciphertext)(nil), // 11: umbra.ledger.Ciphertext
+	(*LoggedRun)(nil),           // 1: umbra.server.LoggedRun
+	(*TaskIdRange)(nil),         // 2: umbra.server.TaskIdRange
+	(*RunLogPage)(nil),          // 3: umbra.server.RunLogPage
+	(*RunLogPosition)(nil),      // 4: umbra.server.RunLogPosition
+	(*ScheduleBody)(nil),        // 5: umbra.server.ScheduleBody
+	(*WebhookRecord)(nil),       // 6: umbra.server.WebhookRecord
+	(*WebhookTarget)(nil),       // 7: umbra.server.WebhookTarget
+	(*FeedPosition)(nil),        // 8: umbra.server.FeedPosition
+	nil,                         // 9: umbra.server.ScheduleRecord.ArrivalSequencesEntry
+	nil,                         // 10: umbra.server.WebhookRecord.PositionsEntry
+	(*v1.Schedule)(nil),         // 11: umbra.v1.Schedule
+	(*v1.ScheduleRun)(nil),      // 12: umbra.v1.ScheduleRun
+	(*v1.ScheduledTask)(nil),    // 13: umbra.v1.ScheduledTask
+	(*v1.Webhook)(nil),          // 14: umbra.v1.Webhook
+	(*ledgerpb.Ciphertext)(nil), // 15: umbra.ledger.Ciphertext
 }
 var file_server_serverpb_automation_proto_depIdxs = []int32{
-	7,  // 0: umbra.server.ScheduleRecord.schedule:type_name -> umbra.v1.Schedule
-	5,  // 1: umbra.server.ScheduleRecord.arrival_sequences:type_name -> umbra.server.ScheduleRecord.ArrivalSequencesEntry
-	8,  // 2: umbra.server.ScheduleRecord.pending_run:type_name -> umbra.v1.ScheduleRun
-	9,  // 3: umbra.server.ScheduleBody.tasks:type_name -> umbra.v1.ScheduledTask
-	10, // 4: umbra.server.WebhookRecord.webhook:type_name -> umbra.v1.Webhook
-	11, // 5: umbra.server.WebhookRecord.target:type_name -> umbra.ledger.Ciphertext
-	6,  // 6: umbra.server.WebhookRecord.positions:type_name -> umbra.server.WebhookRecord.PositionsEntry
-	4,  // 7: umbra.server.WebhookRecord.PositionsEntry.value:type_name -> umbra.server.FeedPosition
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	11, // 0: umbra.server.ScheduleRecord.schedule:type_name -> umbra.v1.Schedule
+	9,  // 1: umbra.server.ScheduleRecord.arrival_sequences:type_name -> umbra.server.ScheduleRecord.ArrivalSequencesEntry
+	12, // 2: umbra.server.ScheduleRecord.pending_run:type_name -> umbra.v1.ScheduleRun
+	1,  // 3: umbra.server.ScheduleRecord.pending_entry:type_name -> umbra.server.LoggedRun
+	4,  // 4: umbra.server.ScheduleRecord.repeated_position:type_name -> umbra.server.RunLogPosition
+	3,  // 5: umbra.server.ScheduleRecord.last_page:type_name -> umbra.server.RunLogPage
+	2,  // 6: umbra.server.ScheduleRecord.known_lost_ids:type_name -> umbra.server.TaskIdRange
+	2,  // 7: umbra.server.ScheduleRecord.lost_ids:type_name -> umbra.server.TaskIdRange
+	4,  // 8: umbra.server.ScheduleRecord.search_position:type_name -> umbra.server.RunLogPosition
+	2,  // 9: umbra.server.LoggedRun.task_ids:type_name -> umbra.server.TaskIdRange
+	1,  // 10: umbra.server.RunLogPage.runs:type_name -> umbra.server.LoggedRun
+	13, // 11: umbra.server.ScheduleBody.tasks:type_name -> umbra.v1.ScheduledTask
+	14, // 12: umbra.server.WebhookRecord.webhook:type_name -> umbra.v1.Webhook
+	15, // 13: umbra.server.WebhookRecord.target:type_name -> umbra.ledger.Ciphertext
+	10, // 14: umbra.server.WebhookRecord.positions:type_name -> umbra.server.WebhookRecord.PositionsEntry
+	8,  // 15: umbra.server.WebhookRecord.PositionsEntry.value:type_name -> umbra.server.FeedPosition
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_server_serverpb_automation_proto_init() }
@@ -428,7 +793,7 @@ func file_server_serverpb_automation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_server_serverpb_automation_proto_rawDesc), len(file_server_serverpb_automation_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

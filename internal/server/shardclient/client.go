@@ -46,6 +46,13 @@ var (
 	}
 )
 
+// FinalRefusals maps the errors after which a client does not retry, and which a later state may lift.
+var FinalRefusals = map[codes.Code]ledgerpb.Refusal{
+	codes.NotFound:           ledgerpb.Refusal_REFUSAL_NOT_FOUND,
+	codes.AlreadyExists:      ledgerpb.Refusal_REFUSAL_ALREADY_EXISTS,
+	codes.FailedPrecondition: ledgerpb.Refusal_REFUSAL_WRONG_STATE,
+}
+
 // Transport delivers calls to the shards' leaders. Its errors are gRPC statuses.
 type Transport interface {
 	ExecuteBatch(ctx context.Context, shard uint32, commands []*ledgerpb.Command) ([]*ledgerpb.Result, error)

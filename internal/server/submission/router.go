@@ -49,6 +49,9 @@ type Entry struct {
 	isSearched bool
 }
 
+// GetShard returns the shard that has answered with the entry's task, or with the conflict of its spec.
+func (e *Entry) GetShard() uint32 { return e.destination.Current }
+
 // FinishFunc gets submissions that have their task or their error. Calls may be concurrent.
 type FinishFunc func([]*Entry)
 

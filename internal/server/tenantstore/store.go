@@ -2,6 +2,7 @@
 package tenantstore
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strconv"
@@ -64,10 +65,15 @@ func (s Store[Value]) NewNotFoundError(key Key) error {
 }
 
 // ListRecords returns the records of tenant in order of name, or every record if it is empty.
-func (s Store[Value]) ListRecords(ctx context.Context, tenant string) (records []*Record[Value], _ error) {
+func (s Store[Value]) ListRecords(ctx context.Context, tenant string) ([]*Record[Value], error) {
+	return s.ListRecordsWithPrefix(ctx, Key{Tenant: tenant})
+}
+
+// ListRecordsWithPrefix is ListRecords for the names that begin with start.Name.
+func (s Store[Value]) ListRecordsWithPrefix(ctx context.Context, start Key) (records []*Record[Value], _ error) {
 	prefix := s.makePrefix()
-	if tenant != "" {
-		prefix = s.makeSettingKey(Key{Tenant: tenant})
+	if start.Tenant != "" {
+		prefix = s.makeSettingKey(start)
 	}
 	var settings []*ledgerpb.Setting
 	if err := s.Shards.QueryEveryPage(ctx, 0, &shardpb.Query{Kind: &shardpb.Query_Settings{Settings: prefix}}, func(page *shardpb.QueryResult) {
@@ -106,9 +112,9 @@ func (s Store[Value]) NewDeletion(record *Record[Value]) *ledgerpb.Setting {
 	return &ledgerpb.Setting{Key: s.makeSettingKey(record.Key), Revision: record.Revision}
 }
 
-// WriteRecord stores record. It fails with codes.Aborted if that has changed since it was read.
-func (s Store[Value]) WriteRecord(ctx context.Context, record *Record[Value]) error {
-	_, err := s.Shards.PutSettings(ctx, 0, nil, s.NewWrite(record))
+// WriteRecord stores record and otherWrites atomically. It fails with codes.Aborted if one has changed since it was read.
+func (s Store[Value]) WriteRecord(ctx context.Context, record *Record[Value], otherWrites ...*ledgerpb.Setting) error {
+	_, err := s.Shards.PutSettings(ctx, 0, nil, append(otherWrites, s.NewWrite(record))...)
 	return err
 }
 
@@ -120,19 +126,20 @@ type Call struct {
 }
 
 // ExecuteCall commits the settings that plan returns, and plans again after a conflict. It does nothing if an earlier attempt of call has committed.
+// It also records a call that changes nothing or is refused for good, since a delayed attempt could otherwise undo a later call.
 func (s Store[Value]) ExecuteCall(ctx context.Context, call Call, plan func() ([]*ledgerpb.Setting, error)) error {
 	for {
 		settings, planErr := plan()
 		command := &ledgerpb.Command{Audit: call.Audit, TaskCall: call.TaskCall, Kind: &ledgerpb.Command_PutSettings{PutSettings: &ledgerpb.SettingsCommand{Settings: settings}}}
-		if planErr != nil { // A conflict is no final outcome, so this only looks the call up.
-			command.Kind = &ledgerpb.Command_Refuse{Refuse: ledgerpb.Refusal_REFUSAL_CONFLICT}
-		} else if len(settings) == 0 {
-			return nil
+		if planErr != nil { // A conflict is no final outcome, so it only looks the call up.
+			command.Kind = &ledgerpb.Command_Refuse{Refuse: cmp.Or(shardclient.FinalRefusals[status.Code(planErr)], ledgerpb.Refusal_REFUSAL_CONFLICT)}
 		}
-		if _, err := s.Shards.Execute(ctx, 0, command); status.Code(err) != codes.Aborted {
-			return err
-		} else if planErr != nil {
+		_, err := s.Shards.Execute(ctx, 0, command)
+		switch code := status.Code(err); {
+		case planErr != nil && (code == codes.Aborted || code == status.Code(planErr)):
 			return planErr
+		case code != codes.Aborted:
+			return err
 		}
 	}
 }

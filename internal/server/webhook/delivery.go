@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
@@ -32,8 +33,10 @@ const (
 	requestTimeout        = 15 * time.Second
 	maxConcurrentRequests = 16
 	// The delay after a failed request doubles from minRetryDelay to maxRetryDelay.
-	minRetryDelay    = 250 * time.Millisecond
-	maxRetryDelay    = time.Minute
+	minRetryDelay = 250 * time.Millisecond
+	maxRetryDelay = time.Minute
+	// maxRetryAfter bounds the delay that a receiver can ask for.
+	maxRetryAfter    = time.Hour
 	maxResponseBytes = 64 << 10
 	maxErrorBytes    = 256
 )
@@ -45,6 +48,8 @@ type follower struct {
 	// record is as of the follower's start, and is shared with those of other shards.
 	record *webhookRecord
 	shard  uint32
+	// retryAt is shared with those too. No request starts before that time, in Unix milliseconds.
+	retryAt *atomic.Int64
 
 	position *serverpb.FeedPosition
 	savedAt  time.Time
@@ -98,15 +103,39 @@ func (f *follower) deliverTasks(ctx context.Context, tasks []*ledgerpb.Task) err
 
 // deliverTask posts the event of task until that succeeds or ctx ends.
 func (f *follower) deliverTask(ctx context.Context, task *ledgerpb.Task) {
-	for delay := minRetryDelay; ctx.Err() == nil; delay = min(2*delay, maxRetryDelay) {
+	for delay := minRetryDelay; f.waitForReceiver(ctx); delay = min(2*delay, maxRetryDelay) {
 		err := f.postEvent(ctx, task)
 		if err == nil {
 			return
 		}
 		_ = f.updateRecord(ctx, func(record *serverpb.WebhookRecord) { // The next failure records it again.
 			record.Webhook.Error, record.Webhook.FailingSince = describeError(err), cmp.Or(record.Webhook.FailingSince, timestamppb.Now())
+			record.RetryAt = f.retryAt.Load()
 		})
 		wait.Sleep(ctx, delay)
+	}
+}
+
+// waitForReceiver returns true once the receiver's last Retry-After has passed, and false once ctx has ended.
+func (f *follower) waitForReceiver(ctx context.Context) bool {
+	for {
+		if delay := time.Until(time.UnixMilli(f.retryAt.Load())); delay <= 0 || !wait.Sleep(ctx, min(delay, maxRetryDelay)) {
+			return ctx.Err() == nil
+		}
+	}
+}
+
+// noteRetryAfter postpones every request of the webhook by the Retry-After of a failure, which is a number of seconds or a date.
+func (f *follower) noteRetryAfter(header http.Header) {
+	var delay time.Duration
+	if seconds, err := strconv.ParseUint(header.Get("Retry-After"), 10, 31); err == nil || errors.Is(err, strconv.ErrRange) {
+		delay = time.Duration(seconds) * time.Second
+	} else if date, err := http.ParseTime(header.Get("Retry-After")); err == nil {
+		delay = time.Until(date)
+	}
+	retryAt := time.Now().Add(min(delay, maxRetryAfter)).UnixMilli() + 1
+	for previous := f.retryAt.Load(); delay > 0 && previous < retryAt && !f.retryAt.CompareAndSwap(previous, retryAt); {
+		previous = f.retryAt.Load()
 	}
 }
 
@@ -137,6 +166,7 @@ func (f *follower) postEvent(ctx context.Context, task *ledgerpb.Task) error {
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, maxResponseBytes) // Only a connection that is read to its end is used again.
 	if response.StatusCode/100 != 2 {
+		f.noteRetryAfter(response.Header)
 		return fmt.Errorf("the response has the status %d, expected 200 to 299", response.StatusCode)
 	}
 	return nil

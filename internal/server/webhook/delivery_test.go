@@ -2,10 +2,11 @@ package webhook
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -51,36 +52,49 @@ func (s policyShard) Query(context.Context, uint32, *shardpb.Query) (*shardpb.Qu
 	return &shardpb.QueryResult{Policy: &ledgerpb.Policy{WebhookOrigins: []string{s.origin}}}, nil
 }
 
-// limitedReceiver refuses its first request with a Retry-After of 20 s.
-type limitedReceiver struct{ requestTimes []time.Time }
+// limitedReceiver refuses its first request with retryAfter.
+type limitedReceiver struct {
+	retryAfter   string
+	mutex        sync.Mutex
+	requestTimes []time.Time
+}
 
 func (r *limitedReceiver) RoundTrip(*http.Request) (*http.Response, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	if r.requestTimes = append(r.requestTimes, time.Now()); len(r.requestTimes) == 1 {
-		return &http.Response{StatusCode: http.StatusTooManyRequests, Header: http.Header{"Retry-After": {"20"}}, Body: http.NoBody}, nil
+		return &http.Response{StatusCode: http.StatusTooManyRequests, Header: http.Header{"Retry-After": {r.retryAfter}}, Body: http.NoBody}, nil
 	}
 	return &http.Response{StatusCode: http.StatusNoContent, Body: http.NoBody}, nil
 }
 
-func TestDeliveryWaitsForRetryAfter(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const origin = "https://receiver.invalid"
-		view := &directory.View{Directory: directory.Directory{Directory: &directorypb.Directory{SealingKeys: [][]byte{seal.GenerateKey()}}}}
-		webhooks := &Webhooks{Shards: shardclient.Client{Transport: policyShard{origin: origin}}, LoadView: func() *directory.View { return view }}
-		record, receiver := &webhookRecord{}, &limitedReceiver{}
-		require.NoError(t, webhooks.initializeRecord(t.Context(), record, &umbrav1.Webhook{Url: origin}, origin))
-		f := &follower{Webhooks: webhooks, httpClient: &http.Client{Transport: receiver}, record: record}
-		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
-		defer cancel()
+func TestEveryDeliveryWaitsForRetryAfter(t *testing.T) {
+	for retryAfter, expected := range map[string]time.Duration{
+		"20": 20 * time.Second, "Sat, 01 Jan 2000 00:02:00 GMT": 2 * time.Minute, "99999999999999999999999": maxRetryAfter, "-5": 0, "soon": 0,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			const origin = "https://receiver.invalid"
+			view := &directory.View{Directory: directory.Directory{Directory: &directorypb.Directory{SealingKeys: [][]byte{seal.GenerateKey()}}}}
+			webhooks := &Webhooks{Shards: shardclient.Client{Transport: policyShard{origin: origin}}, LoadView: func() *directory.View { return view }}
+			record, receiver := &webhookRecord{}, &limitedReceiver{retryAfter: retryAfter}
+			require.NoError(t, webhooks.initializeRecord(t.Context(), record, &umbrav1.Webhook{Url: origin}, origin))
+			f := &follower{Webhooks: webhooks, httpClient: &http.Client{Transport: receiver}, record: record, retryAt: &atomic.Int64{}}
 
-		f.deliverTask(ctx, &ledgerpb.Task{Status: ledgerpb.Status_STATUS_SUCCEEDED, Spec: &ledgerpb.Spec{}, Decision: &ledgerpb.Decision{}})
+			var deliveries sync.WaitGroup
+			for range 2 {
+				deliveries.Go(func() {
+					f.deliverTask(t.Context(), &ledgerpb.Task{Status: ledgerpb.Status_STATUS_SUCCEEDED, Spec: &ledgerpb.Spec{}, Decision: &ledgerpb.Decision{}})
+				})
+				synctest.Wait()
+			}
+			deliveries.Wait()
 
-		if len(receiver.requestTimes) != 2 {
-			t.Fatalf("%d requests, expected 2", len(receiver.requestTimes))
-		}
-		var violation error
-		if delay := receiver.requestTimes[1].Sub(receiver.requestTimes[0]); delay < 20*time.Second {
-			violation = fmt.Errorf("delay of the retry = %v, expected at least 20s", delay)
-		}
-		require.ExpectedFailure(t, "webhook-ignores-retry-after", violation)
-	})
+			if len(receiver.requestTimes) != 3 {
+				t.Fatalf("%d requests, expected 3", len(receiver.requestTimes))
+			}
+			if delay := receiver.requestTimes[1].Sub(receiver.requestTimes[0]); delay.Truncate(time.Second) != expected {
+				t.Errorf("delay of the request after Retry-After %q = %v, expected %v", retryAfter, delay, expected)
+			}
+		})
+	}
 }

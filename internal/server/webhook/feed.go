@@ -6,6 +6,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -44,7 +45,7 @@ func (w *Webhooks) DeliverEvents(ctx context.Context, isLeader func() bool) {
 	defer followers.Wait()
 	httpClient := w.newHTTPClient()
 	defer httpClient.CloseIdleConnections()
-	cancellations := map[followerKey]context.CancelFunc{}
+	cancellations, retryTimes := map[followerKey]context.CancelFunc{}, map[followerKey]*atomic.Int64{}
 	for wait.Sleep(ctx, refreshInterval) {
 		var records []*webhookRecord
 		var err error
@@ -55,12 +56,17 @@ func (w *Webhooks) DeliverEvents(ctx context.Context, isLeader func() bool) {
 		}
 		isCurrent := map[followerKey]bool{}
 		for _, record := range records {
+			firstKey := followerKey{Key: record.Key, target: string(record.Value.Target.GetData())}
+			if retryTimes[firstKey] == nil {
+				retryTimes[firstKey] = &atomic.Int64{}
+				retryTimes[firstKey].Store(min(record.Value.RetryAt, time.Now().Add(maxRetryAfter).UnixMilli()))
+			}
 			for shard := range w.LoadView().ShardCount {
-				key := followerKey{record.Key, string(record.Value.Target.GetData()), shard}
+				key := followerKey{firstKey.Key, firstKey.target, shard}
 				if isCurrent[key] = true; cancellations[key] == nil {
 					followerCtx, cancel := context.WithCancel(ctx)
 					cancellations[key] = cancel
-					added := &follower{Webhooks: w, httpClient: httpClient, record: record, shard: shard}
+					added := &follower{Webhooks: w, httpClient: httpClient, record: record, shard: shard, retryAt: retryTimes[firstKey]}
 					followers.Go(func() { added.followShard(followerCtx) })
 				}
 			}
@@ -69,6 +75,7 @@ func (w *Webhooks) DeliverEvents(ctx context.Context, isLeader func() bool) {
 			if !isCurrent[key] {
 				cancel()
 				delete(cancellations, key)
+				delete(retryTimes, key)
 			}
 		}
 	}
