@@ -28,6 +28,7 @@ import (
 type fakeServer struct {
 	umbrav1.UnimplementedTaskServiceServer
 	address   string
+	stop      func()
 	callCount atomic.Int64
 	getTask   func(context.Context) (*umbrav1.Task, error)
 	getRoutes func() *umbrav1.GetRoutesResponse
@@ -66,27 +67,31 @@ func (s *fakeServer) WatchTasks(request *umbrav1.WatchTasksRequest, stream umbra
 	})
 }
 
+func (s *fakeServer) startServing(t *testing.T, address string) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := grpc.NewServer()
+	umbrav1.RegisterTaskServiceServer(server, s)
+	if s.backups != nil {
+		umbrav1.RegisterBackupServiceServer(server, s.backups)
+	}
+	if s.cluster != nil {
+		umbrav1.RegisterClusterServiceServer(server, s.cluster)
+	} else if s.isCurrent {
+		umbrav1.RegisterClusterServiceServer(server, currentClusterService{})
+	}
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Stop)
+	s.address, s.stop = listener.Addr().String(), server.Stop
+}
+
 // connectTo returns a client without a token that prefers the first of servers.
 func connectTo(t *testing.T, servers ...*fakeServer) *Client {
 	config := &Config{}
 	for _, fake := range servers {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		server := grpc.NewServer()
-		umbrav1.RegisterTaskServiceServer(server, fake)
-		if fake.backups != nil {
-			umbrav1.RegisterBackupServiceServer(server, fake.backups)
-		}
-		if fake.cluster != nil {
-			umbrav1.RegisterClusterServiceServer(server, fake.cluster)
-		} else if fake.isCurrent {
-			umbrav1.RegisterClusterServiceServer(server, currentClusterService{})
-		}
-		go func() { _ = server.Serve(listener) }()
-		t.Cleanup(server.Stop)
-		fake.address = listener.Addr().String()
+		fake.startServing(t, "127.0.0.1:0")
 		config.Endpoints = append(config.Endpoints, fake.address)
 	}
 	c, err := New(config, Options{TLS: &tls.Config{}, DialOptions: []grpc.DialOption{grpc.WithTransportCredentials(insecure.NewCredentials())}})

@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/status"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -22,7 +23,7 @@ type releaseChecker struct {
 	serverCount int
 
 	mutex sync.Mutex
-	// isCurrent holds the servers that have answered. One that was false is asked again.
+	// isCurrent holds the servers that have answered. One that was false is asked again, and so is any after its connection has ended.
 	isCurrent map[*grpc.ClientConn]bool
 }
 
@@ -89,8 +90,10 @@ func (r *releaseChecker) checkRequest(ctx context.Context, connection *grpc.Clie
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.isCurrent[connection] = err == nil
-	if err == nil {
+	if err == nil && !r.isCurrent[connection] {
+		go r.forgetAfterDisconnection(connection)
+	}
+	if r.isCurrent[connection] = err == nil; err == nil {
 		return nil
 	}
 	code := codes.Unavailable
@@ -100,10 +103,18 @@ func (r *releaseChecker) checkRequest(ctx context.Context, connection *grpc.Clie
 	return status.Errorf(code, "%s needs every server to run this release, and %s runs 0.1.0", fieldName, strings.TrimPrefix(connection.Target(), targetPrefix))
 }
 
+// forgetAfterDisconnection drops the answer of a server that may restart with another release. Closing the client ends it too.
+func (r *releaseChecker) forgetAfterDisconnection(connection *grpc.ClientConn) {
+	connection.WaitForStateChange(context.Background(), connectivity.Ready)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	delete(r.isCurrent, connection)
+}
+
 func (r *releaseChecker) isKnownCurrent(connection *grpc.ClientConn) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.isCurrent[connection]
+	return r.isCurrent[connection] && connection.GetState() == connectivity.Ready
 }
 
 func (r *releaseChecker) interceptCall(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {

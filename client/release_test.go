@@ -83,3 +83,18 @@ func TestRequestWithANewFieldMovesToAnUpgradedServer(t *testing.T) {
 		t.Errorf("result = %+v after %d requests to the old leader, expected an answer of %s", result.SubmitResult, old.callCount.Load(), current.address)
 	}
 }
+
+func TestServerThatReturnsToTheFirstReleaseIsCheckedAgain(t *testing.T) {
+	var submitCount atomic.Int64
+	current := newCountingServer(true, &submitCount)
+	c, requests := connectTo(t, current), []*umbrav1.SubmitTaskRequest{{Spec: &umbrav1.TaskSpec{Group: "a"}}}
+	require.Value(c.SubmitMany(t.Context(), requests))
+
+	current.stop()
+	newCountingServer(false, &submitCount).startServing(t, current.address)
+	_, err := c.SubmitMany(t.Context(), requests)
+
+	if status.Code(err) != codes.FailedPrecondition || submitCount.Load() != 1 {
+		t.Errorf("error = %v after %d tasks, expected FailedPrecondition after 1", err, submitCount.Load())
+	}
+}

@@ -232,7 +232,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | An archive stopped for good after a rotation of the authority | [bug-archive-outlasts-its-configuration](bug-archive-outlasts-its-configuration.md) |
 | One hung server stopped the archive for 10 s | [bug-archive-stalls-on-hung-server](bug-archive-stalls-on-hung-server.md) |
 | One unavailable shard stopped the archive of the others | [bug-archive-waits-for-every-shard](bug-archive-waits-for-every-shard.md) |
+| A rate in bytes was read as bits | [bug-byte-rate-is-read-as-bits](bug-byte-rate-is-read-as-bits.md) |
 | A change of `--catch-up` dropped the waiting occurrences | [bug-changed-catch-up-loses-occurrences](bug-changed-catch-up-loses-occurrences.md) |
+| The clients misread a server of an earlier release | [bug-clients-misread-earlier-server](bug-clients-misread-earlier-server.md) |
 | Cron lost times in the hour that daylight saving time omits | [bug-cron-loses-times-in-omitted-hour](bug-cron-loses-times-in-omitted-hour.md) |
 | A server that was cut off refused the tokens of a new key | [bug-cut-off-server-refuses-new-tokens](bug-cut-off-server-refuses-new-tokens.md) |
 | A cell's fill for a gap made no progress | [bug-gap-fill-makes-no-progress](bug-gap-fill-makes-no-progress.md) |
@@ -245,6 +247,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A recreated cluster deleted the data of the first | [bug-recreated-cluster-deletes-data](bug-recreated-cluster-deletes-data.md) |
 | The finish of a restore deleted data that its source merely lacked | [bug-finish-deletes-unknown-data](bug-finish-deletes-unknown-data.md) |
 | A forced recovery lost commits that the archive had | [bug-recovery-ignores-archive](bug-recovery-ignores-archive.md) |
+| An import from a registry failed when a connection closed | [bug-registry-import-does-not-resume](bug-registry-import-does-not-resume.md) |
 | The replacement of one lost server waited for the others | [bug-replacement-waits-for-lost-servers](bug-replacement-waits-for-lost-servers.md) |
 | A restore of another shard lost a schedule's runs | [bug-restore-loses-scheduled-runs](bug-restore-loses-scheduled-runs.md) |
 | With `--overlap skip`, a restore repeated only the first lost run | [bug-restore-skips-repeated-runs](bug-restore-skips-repeated-runs.md) |
@@ -310,7 +313,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A maintenance got a job rejected that would have ended before it | [bug-maintenance-rejects-earlier-job](bug-maintenance-rejects-earlier-job.md) |
 | An image's LD_PRELOAD broke every `umbra job` command | [bug-preload-breaks-job-commands](bug-preload-breaks-job-commands.md) |
 | A revoked agent blocked the rotation of the authority | [bug-revoked-agent-blocks-rotation](bug-revoked-agent-blocks-rotation.md) |
+| An import waited for good on a stalled response | [bug-s3-import-hangs-on-stall](bug-s3-import-hangs-on-stall.md) |
+| An object that marks a directory made an artifact unusable | [bug-s3-marker-breaks-artifact](bug-s3-marker-breaks-artifact.md) |
 | One tenant's large runs delayed every schedule | [bug-schedules-delay-other-tenants](bug-schedules-delay-other-tenants.md) |
+| The simulator refused agents of another release | [bug-simulator-refuses-later-agents](bug-simulator-refuses-later-agents.md) |
 | A delayed call that had changed nothing undid a later call | [bug-unchanged-call-undoes-later-call](bug-unchanged-call-undoes-later-call.md) |
 | A webhook ignored `Retry-After` | [bug-webhook-ignores-retry-after](bug-webhook-ignores-retry-after.md) |
 | A window after a maintenance started on a lost cell | [bug-window-starts-on-lost-cell](bug-window-starts-on-lost-cell.md) |

@@ -113,7 +113,12 @@ func (i artifactImport) importImage(ctx context.Context, source string) (*umbrav
 		return nil, fmt.Errorf("read image %s: %w", source, err)
 	}
 	i.name = cmp.Or(i.name, path.Base(reference.Context().RepositoryStr())+"-"+strings.TrimPrefix(reference.Identifier(), "sha256:"))
-	return i.uploadSpooled(ctx, func(writer io.Writer) error { return tarball.Write(reference, image, writer) })
+	return i.uploadSpooled(ctx, func(writer io.Writer) error {
+		if err := tarball.Write(reference, image, writer); err != nil {
+			return fmt.Errorf("read image %s: %w", source, err)
+		}
+		return nil
+	})
 }
 
 // uploadSpooled uploads what writeContent produces. That takes a temporary file, since an upload begins with the size and the digest.

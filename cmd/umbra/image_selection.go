@@ -4,12 +4,16 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/http"
 	"slices"
 
 	"github.com/google/go-containerregistry/pkg/authn"
 	"github.com/google/go-containerregistry/pkg/name"
 	oci "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/google/go-containerregistry/pkg/v1/remote"
+	"github.com/google/go-containerregistry/pkg/v1/remote/transport"
+
+	"github.com/kobalt-orbital/umbra/cmd/umbra/internal/httpstream"
 )
 
 // indexEntry names an image of an index.
@@ -22,7 +26,7 @@ type indexEntry struct {
 // selectImage returns the image of reference or, if that is an index, its Linux image for architecture. If that is empty, it
 // takes the only architecture, or else the default. Like a cell, it takes the lowest variant of the processor, which runs on all others.
 func selectImage(ctx context.Context, reference name.Reference, architecture string) (image oci.Image, _ error) {
-	descriptor, err := remote.Get(reference, remote.WithContext(ctx), remote.WithAuthFromKeychain(authn.DefaultKeychain))
+	descriptor, err := remote.Get(reference, remote.WithContext(ctx), remote.WithAuthFromKeychain(authn.DefaultKeychain), remote.WithTransport(newRegistryTransport(ctx, reference.Context())))
 	if err != nil {
 		return nil, err
 	}
@@ -39,6 +43,18 @@ func selectImage(ctx context.Context, reference name.Reference, architecture str
 		return nil, err
 	}
 	return image, checkImage(image, oci.Platform{OS: "linux", Architecture: architecture})
+}
+
+// newRegistryTransport returns a transport that continues a download from repository after a stalled or closed connection.
+func newRegistryTransport(ctx context.Context, repository name.Repository) http.RoundTripper {
+	base := httpstream.StallTransport{Base: remote.DefaultTransport}
+	return httpstream.ResumingTransport{Base: base, Authenticate: func() (http.RoundTripper, error) {
+		authenticator, err := authn.Resolve(ctx, authn.DefaultKeychain, repository)
+		if err != nil {
+			return nil, err
+		}
+		return transport.NewWithContext(ctx, repository.Registry, authenticator, base, []string{repository.Scope(transport.PullScope)})
+	}}
 }
 
 func selectIndexEntry(descriptor *remote.Descriptor, architecture string) (indexEntry, error) {

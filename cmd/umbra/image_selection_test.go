@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"log"
+	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
@@ -13,7 +15,10 @@ import (
 	oci "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/google/go-containerregistry/pkg/v1/empty"
 	"github.com/google/go-containerregistry/pkg/v1/mutate"
+	"github.com/google/go-containerregistry/pkg/v1/random"
 	"github.com/google/go-containerregistry/pkg/v1/remote"
+	"github.com/google/go-containerregistry/pkg/v1/tarball"
+	"github.com/google/go-containerregistry/pkg/v1/types"
 
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
@@ -50,6 +55,47 @@ func TestImageOfAnIndexIsSelectedByItsOwnPlatform(t *testing.T) {
 		}
 		if actual != test.expected {
 			t.Errorf("%s with architecture=%q: result = %q, expected %q", test.entries, test.architecture, actual, test.expected)
+		}
+	}
+}
+
+func TestDownloadOfALayerContinuesAfterClosedConnections(t *testing.T) {
+	const layerBytes, responseBytes = 100_000, 10_000
+	layer := require.Value(random.Layer(layerBytes, types.DockerLayer))
+	content := require.Value(io.ReadAll(require.Value(layer.Compressed())))
+	// Each case gives the start of the response to a request for the rest from offset, and the number of bytes before its connection closes.
+	for description, test := range map[string]struct {
+		selectPart    func(offset int) (start, byteCount int)
+		expectedError string
+	}{
+		"ranges":        {selectPart: func(offset int) (int, int) { return offset, responseBytes }},
+		"ignored range": {selectPart: func(offset int) (int, int) { return 0, offset + responseBytes }},
+		"no progress":   {selectPart: func(int) (int, int) { return 0, responseBytes }, expectedError: "after 10000 bytes"},
+	} {
+		handler := registry.New(registry.Logger(log.New(io.Discard, "", 0)))
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.Method != http.MethodGet || !strings.HasSuffix(request.URL.Path, require.Value(layer.Digest()).Hex) {
+				handler.ServeHTTP(writer, request)
+				return
+			}
+			var offset int
+			_, _ = fmt.Sscanf(request.Header.Get("Range"), "bytes=%d-", &offset)
+			start, byteCount := test.selectPart(offset)
+			writer.Header().Set("Content-Length", fmt.Sprint(len(content)-start))
+			if start > 0 {
+				writer.Header().Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", start, len(content)-1, len(content)))
+				writer.WriteHeader(http.StatusPartialContent)
+			}
+			_, _ = writer.Write(content[start:min(len(content), start+byteCount)])
+		}))
+		defer server.Close()
+		reference := require.Value(name.ParseReference(fmt.Sprint(server.Listener.Addr(), "/imaging:1")))
+		require.NoError(t, remote.Write(reference, require.Value(mutate.AppendLayers(empty.Image, layer))))
+
+		err := tarball.Write(reference, require.Value(selectImage(t.Context(), reference, "")), io.Discard)
+
+		if actual := fmt.Sprint(err); !strings.Contains(actual, cmp.Or(test.expectedError, "<nil>")) {
+			t.Errorf("%s: error = %v, expected %q", description, err, test.expectedError)
 		}
 	}
 }

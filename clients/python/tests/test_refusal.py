@@ -1,12 +1,13 @@
 """Tests of which error a call raises once every server has failed."""
 
+import json
 import math
 import unittest
 from collections.abc import Iterator
 from unittest import mock
 
 from umbra._model import Message
-from umbra._transport import Server, Transport, UmbraError
+from umbra._transport import Server, Transport, UmbraError, parse_error
 
 REFUSAL = UmbraError("unavailable", "recover shard 1")
 
@@ -54,3 +55,12 @@ class RefusalTest(unittest.TestCase):
     def test_timeout_names_the_refusal(self) -> None:
         with self.assertRaisesRegex(TimeoutError, REFUSAL.message):
             run_attempts([REFUSAL, create_connection_error()], deadline=1)
+
+    def test_unknown_field_names_the_release(self) -> None:
+        cases = {
+            'unmarshal message: proto:\xa0(line 1:53): unknown field "afterName"': "^failed.*earlier release",
+            'update_mask has the unknown field "power"': "invalid_argument: update_mask",
+        }
+        for message, expected in cases.items():
+            body = json.dumps({"code": "invalid_argument", "message": message})
+            self.assertRegex(str(parse_error(mock.Mock(read=mock.Mock(return_value=body)))), expected)

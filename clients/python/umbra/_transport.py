@@ -4,6 +4,7 @@ import json
 import math
 import os
 import random
+import re
 import socket
 import ssl
 import struct
@@ -30,6 +31,7 @@ END_OF_STREAM_FLAG = 0x02
 # A call with a timeout above PROBE_TIMEOUT_SECONDS checks that its server is alive while it waits for the response.
 PROBE_INTERVAL_SECONDS = 2
 PROBE_TIMEOUT_SECONDS = 15
+UNKNOWN_FIELD_PATTERN = re.compile(r'unmarshal\b.*\bunknown field ("\w+")')
 
 
 class UmbraError(Exception):
@@ -142,11 +144,19 @@ class Server:
                 self._idle_connections.pop().close()
 
 
+def convert_error(code: str, message: str) -> UmbraError:
+    """Return the error that a server has sent. This client sends only the fields of its own release."""
+    if code == "invalid_argument" and (match := UNKNOWN_FIELD_PATTERN.match(message)):
+        cause = f"the server runs an earlier release than this client, which lacks the field {match[1]}"
+        return UmbraError("failed_precondition", f"{cause}; upgrade the cluster, or install the client of its release")
+    return UmbraError(code, message)
+
+
 def parse_error(response: HTTPResponse) -> UmbraError:
     body = response.read(MAX_MESSAGE_BYTES)
     with suppress(ValueError, KeyError, TypeError):
         error = json.loads(body)
-        return UmbraError(error["code"], error.get("message", ""))
+        return convert_error(error["code"], error.get("message", ""))
     code = "unavailable" if response.status >= HTTPStatus.BAD_GATEWAY else "unknown"
     return UmbraError(code, f"HTTP status {response.status}: {body[:200].decode(errors='replace')}")
 
@@ -247,7 +257,7 @@ class Transport:
                         break
                     yield codec.decode_response(content)
             if error := json.loads(content).get("error"):
-                raise UmbraError(error.get("code", "unknown"), error.get("message", ""))
+                raise convert_error(error.get("code", "unknown"), error.get("message", ""))
 
         return self._retry(attempt, silence_timeout, deadline)
 

@@ -24,9 +24,8 @@ var (
 		"": 1, "b": 1, "bytes": 1, "k": 1e3, "kb": 1e3, "m": 1e6, "mb": 1e6, "g": 1e9, "gb": 1e9, "t": 1e12, "tb": 1e12,
 		"ki": 1 << 10, "kib": 1 << 10, "mi": 1 << 20, "mib": 1 << 20, "gi": 1 << 30, "gib": 1 << 30, "ti": 1 << 40, "tib": 1 << 40,
 	}
-	bitRateUnits = map[string]float64{
-		"": 1, "bps": 1, "kbps": 1e3, "mbps": 1e6, "gbps": 1e9, "b/s": 1, "kb/s": 1e3, "Mb/s": 1e6, "Gb/s": 1e9, "kB/s": 8e3, "MB/s": 8e6, "GB/s": 8e9,
-	}
+	// The lower case of a rate in bytes is one in bits, so ParseBitRate reads the B itself.
+	bitRateUnits  = map[string]float64{"": 1, "bps": 1, "kbps": 1e3, "mbps": 1e6, "gbps": 1e9, "b/s": 1, "kb/s": 1e3, "Mb/s": 1e6, "Gb/s": 1e9}
 	fractionUnits = map[string]float64{"": 1, "%": 0.01}
 	secondUnits   = map[string]float64{
 		"ns": 1e-9, "us": 1e-6, "µs": 1e-6, "ms": 1e-3, "s": 1, "sec": 1, "secs": 1, "second": 1, "seconds": 1,
@@ -79,9 +78,17 @@ func ParseBytes(text string) (int64, error) {
 	return int64(math.Round(value)), err
 }
 
-// ParseBitRate parses a rate into bits per second.
+// ParseBitRate parses a rate into bits per second. A capital B is a byte, except in a unit without lower case such as MBPS, which is ambiguous.
 func ParseBitRate(text string) (float64, error) {
-	return parseQuantity(text, bitRateUnits, "a rate such as 100Mb/s or 10Gb/s")
+	const example = "a rate such as 100Mb/s or 10Gb/s"
+	rate, err := parseQuantity(strings.Replace(text, "B", "b", 1), bitRateUnits, example)
+	switch {
+	case err != nil || strings.Contains(text, "BPS") || strings.Contains(text, "B/S"):
+		return 0, newSyntaxError(text, example)
+	case strings.Contains(text, "B"):
+		return 8 * rate, nil
+	}
+	return rate, nil
 }
 
 // ParseFraction parses a plain number or a percentage.

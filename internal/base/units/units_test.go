@@ -1,13 +1,9 @@
 package units
 
 import (
-	"errors"
-	"fmt"
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
 
 func checkParser[Value comparable](t *testing.T, parse func(string) (Value, error), valid map[string]Value, invalid ...string) {
@@ -62,12 +58,5 @@ func TestFormatQuantities(t *testing.T) {
 }
 
 func TestRateInBytesIsNotReadAsBits(t *testing.T) {
-	var violation error
-	for text, expected := range map[string]float64{"100MBps": 800e6, "1KB/s": 8e3, "1B/s": 8} {
-		// A refusal is correct too.
-		if actual, err := ParseBitRate(text); err == nil && actual != expected {
-			violation = errors.Join(violation, fmt.Errorf("ParseBitRate(%q) = %v, expected %v", text, actual, expected))
-		}
-	}
-	require.ExpectedFailure(t, "byte-rate-is-read-as-bits", violation)
+	checkParser(t, ParseBitRate, map[string]float64{"100MBps": 800e6, "1GBps": 8e9, "1KB/s": 8e3, "1kB/s": 8e3, "1B/s": 8, "2GB/s": 16e9, "1Kb/s": 1e3, "1Kbps": 1e3}, "1MBPS", "1KB/S", "1mB/s", "1B")
 }

@@ -253,7 +253,7 @@ func (g *Gateway) dispatchConnection(tcpConnection *trackedConn) {
 		g.serveFramed(connection)
 	case state.NegotiatedProtocol != "h2" && state.NegotiatedProtocol != pki.NodeProtocol || offersHTTP1.Load():
 		g.httpQueue.push(connection)
-	case pki.CheckProtocol(state) != nil:
+	case g.config.Credentials.Identity().Role != pki.RoleHardware && pki.CheckProtocol(state) != nil: // Hardware serves only the public API.
 		g.refusalQueue.push(connection)
 	case len(state.PeerCertificates) > 0:
 		g.nodeQueue.push(connection)

@@ -8,10 +8,17 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"path"
+	"slices"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
+
+	"github.com/kobalt-orbital/umbra/cmd/umbra/internal/httpstream"
 )
+
+// maxNameBytes is the longest name of a file on a cell.
+const maxNameBytes = 255
 
 // Object reads one version of an object. It is not safe for concurrent use.
 type Object struct {
@@ -35,7 +42,7 @@ func (l Location) OpenObject(ctx context.Context) (*Object, error) {
 }
 
 // ReadAt serves consecutive reads from one response, where the library's sends a request for each.
-// It continues after a broken connection, and fails if the object has been replaced.
+// It continues after a broken or stalled connection, and fails if the object has been replaced.
 func (o *Object) ReadAt(buffer []byte, offset int64) (count int, err error) {
 	expectedCount := int(max(0, min(int64(len(buffer)), o.SizeBytes-offset)))
 	for count < expectedCount {
@@ -72,27 +79,11 @@ func (o *Object) requestFrom(offset int64) (err error) {
 	case minio.ToErrorResponse(err).Code == minio.PreconditionFailed, err == nil && info.ETag != "" && o.etag != "" && info.ETag != o.etag:
 		err = errors.New("the object was replaced while it was being read")
 	case err == nil:
-		err = o.skipToOffset(header.Get("Content-Range"), info.Size)
+		err = httpstream.SkipToOffset(body, header.Get("Content-Range"), info.Size, offset, o.SizeBytes)
 	}
 	if err != nil {
 		o.Close()
 	}
-	return err
-}
-
-// skipToOffset discards the part of a new response that precedes o.offset. A server or a proxy may ignore the range, and send the whole object.
-func (o *Object) skipToOffset(contentRange string, contentLength int64) error {
-	start, sizeBytes := int64(0), contentLength
-	if contentRange != "" {
-		// RFC 9110 allows "*" for a size that the server does not know.
-		if _, err := fmt.Sscanf(strings.Replace(contentRange, "/*", "/-1", 1), "bytes %d-%d/%d", &start, new(int64), &sizeBytes); err != nil {
-			return fmt.Errorf("the response has Content-Range %q: %w", contentRange, err)
-		}
-	}
-	if start > o.offset || sizeBytes >= 0 && sizeBytes != o.SizeBytes {
-		return fmt.Errorf("the response begins at byte %d of %d, expected byte %d of %d", start, sizeBytes, o.offset, o.SizeBytes)
-	}
-	_, err := io.CopyN(io.Discard, o.body, o.offset-start)
 	return err
 }
 
@@ -106,33 +97,56 @@ func (o *Object) Close() {
 
 // WriteArchive writes a tar archive of the objects below l, a prefix. The same objects give the same bytes.
 func (l Location) WriteArchive(ctx context.Context, writer io.Writer) error {
-	archive, objectCount := tar.NewWriter(writer), 0
-	for info := range l.client.ListObjectsIter(ctx, l.Bucket, minio.ListObjectsOptions{Prefix: l.Key, Recursive: true}) {
-		if info.Err != nil {
-			return l.wrapError(info.Err)
-		}
-		if name := strings.TrimPrefix(info.Key, l.Key); name != "" {
-			objectCount++
-			if err := l.archiveObject(ctx, archive, name, info); err != nil {
-				return err
-			}
-		}
+	objects, err := l.listFiles(ctx)
+	if err != nil {
+		return err
 	}
-	if objectCount == 0 {
-		return cmp.Or(ctx.Err(), l.wrapError(fmt.Errorf("no object has this prefix: %w", fs.ErrNotExist)))
+	archive := tar.NewWriter(writer)
+	for _, info := range objects {
+		if err := l.archiveObject(ctx, archive, strings.TrimPrefix(info.Key, l.Key), info); err != nil {
+			return err
+		}
 	}
 	return errors.Join(ctx.Err(), archive.Close())
+}
+
+// listFiles returns the objects below l, and fails unless a file system can hold them. It omits an empty object
+// whose key is that of a directory without the slash, since some clients mark a directory so.
+func (l Location) listFiles(ctx context.Context) ([]minio.ObjectInfo, error) {
+	var objects []minio.ObjectInfo
+	isDirectory := map[string]bool{}
+	for info := range l.client.ListObjectsIter(ctx, l.Bucket, minio.ListObjectsOptions{Prefix: l.Key, Recursive: true}) {
+		if info.Err != nil {
+			return nil, l.wrapError(info.Err)
+		}
+		name := strings.TrimPrefix(info.Key, l.Key)
+		if name == "" {
+			continue
+		}
+		filePath, hasSlash := strings.CutSuffix(name, "/")
+		isInvalidElement := func(element string) bool { return len(element) > maxNameBytes || strings.ContainsRune(element, 0) }
+		if !fs.ValidPath(filePath) || filePath == "." || hasSlash && info.Size > 0 || slices.ContainsFunc(strings.Split(filePath, "/"), isInvalidElement) {
+			return nil, l.Join(name).wrapError(fmt.Errorf("%q cannot be the path of a file", name))
+		}
+		for parent := path.Dir(name); parent != "."; parent = path.Dir(parent) {
+			isDirectory[l.Key+parent] = true
+		}
+		objects = append(objects, info)
+	}
+	if len(objects) == 0 {
+		return nil, cmp.Or(ctx.Err(), l.wrapError(fmt.Errorf("no object has this prefix: %w", fs.ErrNotExist)))
+	}
+	if index := slices.IndexFunc(objects, func(info minio.ObjectInfo) bool { return isDirectory[info.Key] && info.Size > 0 }); index >= 0 {
+		return nil, l.wrapError(fmt.Errorf("the object %q has content and other objects below it, so it cannot be the path of a file", objects[index].Key))
+	}
+	return slices.DeleteFunc(objects, func(info minio.ObjectInfo) bool { return isDirectory[info.Key] }), nil
 }
 
 func (l Location) archiveObject(ctx context.Context, archive *tar.Writer, name string, info minio.ObjectInfo) error {
 	object := &Object{SizeBytes: info.Size, ctx: ctx, location: l.Join(name), etag: info.ETag}
 	defer object.Close()
-	path, isDirectory := strings.CutSuffix(name, "/")
-	if !fs.ValidPath(path) || path == "." || isDirectory && info.Size > 0 {
-		return object.location.wrapError(fmt.Errorf("%q cannot be the path of a file", name))
-	}
 	header := &tar.Header{Name: name, Size: info.Size, Mode: 0o644, ModTime: info.LastModified}
-	if isDirectory {
+	if strings.HasSuffix(name, "/") {
 		header.Typeflag, header.Mode = tar.TypeDir, 0o755
 	}
 	if err := archive.WriteHeader(header); err != nil {

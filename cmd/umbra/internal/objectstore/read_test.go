@@ -4,7 +4,6 @@ import (
 	"archive/tar"
 	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -62,29 +61,40 @@ func TestReadChecksTheResponseThatContinuesIt(t *testing.T) {
 	}
 }
 
-func TestArchiveHasNoFileAboveAnother(t *testing.T) {
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		fmt.Fprint(writer, "<ListBucketResult><Contents><Key>day/tiles</Key></Contents><Contents><Key>day/tiles/0</Key></Contents></ListBucketResult>")
-	}))
-	defer server.Close()
-	t.Setenv("AWS_ENDPOINT_URL_S3", server.URL)
-	t.Setenv("AWS_REGION", "local")
-	t.Setenv("AWS_ACCESS_KEY_ID", "tester")
-	t.Setenv("AWS_SECRET_ACCESS_KEY", "tester-secret")
-	prefix := require.Value(Open("s3://data/day/"))
-	var archive bytes.Buffer
+func TestArchiveHasOnlyPathsThatACellCanCreate(t *testing.T) {
+	// Each listing has keys, each of which may end in "=" and a size.
+	for listing, expected := range map[string]string{
+		"tiles tiles-1 tiles/a/0":           "[tiles-1 tiles/a/0]",
+		"tiles tiles/":                      "[tiles/]",
+		"tiles=1 tiles/0":                   `"day/tiles" has content`,
+		"tiles/" + strings.Repeat("x", 256): "cannot be the path of a file",
+	} {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			fmt.Fprint(writer, "<ListBucketResult>")
+			for entry := range strings.FieldsSeq(listing) {
+				key, size, _ := strings.Cut(entry, "=")
+				fmt.Fprintf(writer, "<Contents><Key>day/%s</Key><Size>%s</Size></Contents>", key, cmp.Or(size, "0"))
+			}
+			fmt.Fprint(writer, "</ListBucketResult>")
+		}))
+		defer server.Close()
+		t.Setenv("AWS_ENDPOINT_URL_S3", server.URL)
+		t.Setenv("AWS_REGION", "local")
+		t.Setenv("AWS_ACCESS_KEY_ID", "tester")
+		t.Setenv("AWS_SECRET_ACCESS_KEY", "tester-secret")
+		var archive bytes.Buffer
 
-	err := prefix.WriteArchive(t.Context(), &archive)
+		err := require.Value(Open("s3://data/day/")).WriteArchive(t.Context(), &archive)
 
-	// An error that names the key is correct too.
-	if err != nil && !strings.Contains(err.Error(), "tiles") {
-		t.Fatal(err)
-	}
-	var violation error
-	if err == nil {
-		if header := require.Value(tar.NewReader(&archive).Next()); header.Name == "tiles" && header.Typeflag != tar.TypeDir {
-			violation = errors.New(`the archive has the file "tiles", expected a directory for "tiles/0"`)
+		var names []string
+		for reader := tar.NewReader(&archive); err == nil; {
+			var header *tar.Header
+			if header, err = reader.Next(); err == nil {
+				names = append(names, header.Name)
+			}
+		}
+		if actual := fmt.Sprint(names, err); !strings.Contains(actual, expected) {
+			t.Errorf("%s: names and error = %s, expected %s", listing, actual, expected)
 		}
 	}
-	require.ExpectedFailure(t, "s3-marker-breaks-artifact", violation)
 }
