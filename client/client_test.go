@@ -331,3 +331,25 @@ func TestWaitShowsRevisionsInOrderAcrossBrokenAndExpiredWatches(t *testing.T) {
 		t.Errorf("revisions = %v, error = %v, expected %v", revisions, err, expected)
 	}
 }
+
+func TestWatchResumesAfterASilenceThatOutlastsTheRetryTimeout(t *testing.T) {
+	c := connectTo(t, &fakeServer{watch: func(cursor string, send func(uint64, umbrav1.TaskState)) error {
+		if cursor != "" {
+			send(2, umbrav1.TaskState_TASK_STATE_SUCCEEDED)
+			return nil
+		}
+		send(1, umbrav1.TaskState_TASK_STATE_RUNNING)
+		time.Sleep(time.Second) // As while the client is suspended.
+		return status.Error(codes.Unavailable, "the stream has ended meanwhile")
+	}})
+	c.retryTimeout = 500 * time.Millisecond
+
+	for response, err := range c.Watch(t.Context(), &umbrav1.WatchTasksRequest{}) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		if response.Cursor == "2" {
+			break
+		}
+	}
+}

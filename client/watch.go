@@ -24,20 +24,24 @@ const watchSilenceTimeout = 3 * time.Second
 func (c *Client) Watch(ctx context.Context, request *umbrav1.WatchTasksRequest) iter.Seq2[*umbrav1.WatchTasksResponse, error] {
 	return func(yield func(*umbrav1.WatchTasksResponse, error) bool) {
 		request := proto.CloneOf(request)
-		answeredAt := time.Now()
+		var firstFailureTime time.Time
 		var delays backoffSequence
 		for {
 			server := c.pool.preferred.Load()
 			err := c.followStream(ctx, server, request, func(response *umbrav1.WatchTasksResponse) bool {
 				request.Cursor = response.Cursor
 				more := yield(response, nil)
-				answeredAt, delays = time.Now(), backoffSequence{}
+				firstFailureTime, delays = time.Time{}, backoffSequence{}
 				return more
 			})
 			if err == nil {
 				return
 			}
-			if IsRetryable(err) && c.mayRetry(ctx, answeredAt) {
+			// The time since the last response may be a suspension of this process.
+			if firstFailureTime.IsZero() {
+				firstFailureTime = time.Now()
+			}
+			if IsRetryable(err) && c.mayRetry(ctx, firstFailureTime) {
 				c.pool.recordFailure(server)
 				err = delays.wait(ctx)
 			}

@@ -244,6 +244,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | An ingest never completed if contacts did not overlap | [bug-ingest-needs-overlapping-contacts](bug-ingest-needs-overlapping-contacts.md) |
 | A lender stayed capped while its checkpoint was copied | [bug-lender-stays-capped-during-copy](bug-lender-stays-capped-during-copy.md) |
 | A run that a quota held back ran its first tasks again and again | [bug-pending-run-repeats-tasks](bug-pending-run-repeats-tasks.md) |
+| The archive of an earlier cluster took over the cells | [bug-earlier-archive-takes-cells](bug-earlier-archive-takes-cells.md) |
+| A former replica hid the leader after a recovery | [bug-former-replica-hides-leader](bug-former-replica-hides-leader.md) |
+| The executor ran edited or outdated code | [bug-executor-runs-other-code](bug-executor-runs-other-code.md) |
+| A suspended watch reported an outage | [bug-suspended-watch-reports-outage](bug-suspended-watch-reports-outage.md) |
 | A recreated cluster deleted the data of the first | [bug-recreated-cluster-deletes-data](bug-recreated-cluster-deletes-data.md) |
 | The finish of a restore deleted data that its source merely lacked | [bug-finish-deletes-unknown-data](bug-finish-deletes-unknown-data.md) |
 | A forced recovery lost commits that the archive had | [bug-recovery-ignores-archive](bug-recovery-ignores-archive.md) |

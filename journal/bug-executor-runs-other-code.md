@@ -1,14 +1,18 @@
-# The executor ran other code than was submitted
+# The executor ran edited or outdated code
 
-**Found by.** An independent test of the clients and connectors. A second one found the case of `sys.argv`.
+**Found by.** An independent test of the clients, on real processes. The second part was a regression of the first fix of the executor.
 
-**How it showed.** Futures succeeded with wrong values if the function's file was saved while calls waited, if it was named `statistics.py`, or if the script read `sys.argv` at module level. A function that was only an argument was missing.
+**How it showed.** A future succeeded with another result than the local call.
 
-**Cause.** The source was read when a worker reached the call. The standard library was recognized by name. Only the outermost function's module was sent, and its name took the place of the script's arguments.
+- An edit before the first use went unnoticed in a default, a constant, a property or a cached function, and in any file that was saved before `import umbra`.
+- After a reload of a module with only wrapped functions, or a notebook's update of code in place, tasks got the old file.
 
-**Fix.** `submit` collects the modules while it pickles, and keeps each source from its first use. The standard library is recognized by path, and the job prefers the sent modules to its own. The job gets `sys.argv`. If a file was saved after the program began, its functions are compared with the loaded ones, and a difference is an error. An edit of only a module's constants between its import and its first use is still not noticed, since Python keeps no source.
+**Cause.** The comparison saw only the code of plain functions, and a reload was inferred from the identity of the module's attributes.
 
-**Test.** `test_tasks_run_the_code_that_was_submitted`.
+**Fix.** One walk finds every function of the file, through wrappers, descriptors and closures. The file is read again if the module has another spec or any new code. If it was saved while this process ran,
+its functions, defaults and constants are compared with the module's.
 
-**Regressions of the first fix,** which an independent test of it found. An argument's single-file library replaced the job's own copy, and lost the data files beside that; the job now keeps an identical copy.
-The cache was keyed by `__spec__`, which the debugger's main module lacks and `exec_module` keeps; it now follows the module's functions and classes. The test is `test_job_keeps_its_own_copy_of_a_library_until_that_is_reloaded`.
+**Options that were dropped.** The cached bytecode has the imported text's constants, but `-B` omits it, and another process can replace it. An audit hook sees only later imports, and slows every audited call.
+Refusing every file that is newer than the process would break notebooks. So a value that the file computes cannot be compared: `executor-misses-computed-edit`.
+
+**Tests.** `clients/python/tests/test_module_source.py`.

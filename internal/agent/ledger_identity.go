@@ -53,16 +53,14 @@ func (l *ledgerIdentities) observeUpdate(platform string, shard uint32, update *
 	old := l.byPlatform[platform]
 	identity := &ledgerpb.LedgerIdentity{Shard: shard, LedgerId: update.LedgerId}
 	if old != nil && old.Shard == shard {
-		identity.JoinedAt = old.JoinedAt
-		if update.LedgerId == 0 {
-			identity.LedgerId = old.LedgerId
-		}
+		// The restore of a backup without an id draws another, and takes any cell. A later backup must still find its own.
+		identity.JoinedAt, identity.LedgerId = old.JoinedAt, old.LedgerId
 	}
 	// A reconciling shard may yet lose the platform to the one that had it before the restore.
 	if identity.JoinedAt == 0 && update.Record.Reconciliation == ledgerpb.Reconciliation_RECONCILIATION_NONE {
 		identity.JoinedAt = ledgerTime
 	}
-	if identity.LedgerId == 0 || old != nil && old.Shard == shard && old.LedgerId == identity.LedgerId && old.JoinedAt == identity.JoinedAt {
+	if identity.LedgerId == 0 || old != nil && old.Shard == shard && old.JoinedAt == identity.JoinedAt {
 		return false
 	}
 	if l.byPlatform == nil {

@@ -37,7 +37,9 @@ func (s RecoveryState) String() string {
 
 // Status is one replica's view of its group.
 type Status struct {
-	Term uint64
+	// Generation rises with each forced recovery. Terms and indexes are comparable only within one.
+	Generation uint64
+	Term       uint64
 	// Leader is empty if no leader is known.
 	Leader string
 	// Ready reports whether this replica is the leader and accepts proposals.
@@ -75,6 +77,7 @@ func (n *Node) Leader() string { return n.leader }
 // Status returns this replica's view of the group.
 func (n *Node) Status() Status {
 	status := Status{
+		Generation:    n.generation,
 		Term:          n.state.Term,
 		Leader:        n.leader,
 		Ready:         n.acceptsProposals(),

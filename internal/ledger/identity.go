@@ -53,8 +53,7 @@ func (s *State) CheckLedgerID(cellLedgerID int64) error {
 	if cellLedgerID == 0 || cellLedgerID == id {
 		return nil
 	}
-	// A later id than the ledger's comes from a restore, in the lost period, of a backup without one.
-	if id < cellLedgerID && cellLedgerID <= s.getLastRestoreTime() || cellLedgerID <= s.getTimeSetting(lostIdentityKey) {
+	if cellLedgerID <= s.getTimeSetting(lostIdentityKey) || id == 0 && cellLedgerID <= s.getLastRestoreTime() {
 		return nil
 	}
 	return fmt.Errorf("its data belongs to ledger_id=%d, and the shard has ledger_id=%d", cellLedgerID, id)

@@ -27,11 +27,11 @@ func TestAgentOfAnotherLedgerIsRefused(t *testing.T) {
 	s.expectRefusal(newRegistrationWithLedger(id+1), pb.Refusal_REFUSAL_WRONG_STATE, "another cluster")
 	s.execute(newRegistrationWithLedger(id))
 
-	// The restore of a recreated cluster takes no cell of the first one. The lost period may have had a restore that drew another id.
+	// The restore of a recreated cluster takes no cell of the first one, nor the restore of the first one a cell of the second.
 	s.restore(minute)
 	s.expectRefusal(newRegistrationWithLedger(id-1), pb.Refusal_REFUSAL_WRONG_STATE, "another cluster")
 	s.expectRefusal(newRegistrationWithLedger(s.now+1), pb.Refusal_REFUSAL_WRONG_STATE, "another cluster")
-	s.execute(newRegistrationWithLedger(id + 1))
+	s.expectRefusal(newRegistrationWithLedger(id+1), pb.Refusal_REFUSAL_WRONG_STATE, "another cluster")
 	s.execute(newRegistrationWithLedger(id))
 }
 

@@ -177,3 +177,25 @@ func TestRecoveryRefusesTheArchiveOfAnotherLedger(t *testing.T) {
 	c.startServer("s0")
 	c.requireTasks("of-the-second-ledger")
 }
+
+func TestFormerReplicaWithAHigherTermHidesNoLeaderAfterARecovery(t *testing.T) {
+	t.Parallel()
+	c, archiver, stopArchiver := startArchivedCluster(t, 3, provision.Options{})
+	for range 6 {
+		require.Value(c.operator.Cluster.TransferLeadership(t.Context(), &umbrav1.TransferLeadershipRequest{}))
+	}
+	c.submitAndWaitForArchive(archiver.Directory, 0, 2)
+	stopArchiver()
+	c.destroyServer("s0")
+	c.destroyServer("s1")
+	c.killServer("s2")
+	c.recoverWithArchive(archiver.Directory, true)
+	c.startServer("s1")
+	require.NoError(t, c.operator.SetReplicas(t.Context(), 0, []string{"s0", "s1"}))
+
+	c.startServer("s2")
+
+	c.waitForStatus("s2 answers, and the shard has its leader", func(cluster *umbrav1.GetClusterResponse) bool {
+		return cluster.Servers[2].Error == "" && cluster.Shards[0].Converged
+	})
+}

@@ -54,13 +54,15 @@ func (s *directoryCache) collectStatus(ctx context.Context) *umbrav1.GetClusterR
 	for shardID := range current.Shards {
 		cluster.Shards = append(cluster.Shards, &umbrav1.ShardStatus{Shard: uint32(shardID)})
 	}
+	generations := map[uint32]uint64{}
 	for _, answer := range answers {
 		server := cmp.Or(answer.response.GetServer(), &umbrav1.ServerStatus{Error: status.Convert(answer.err).Message()})
 		server.Name, server.Address = answer.name, answer.address
 		cluster.Servers = append(cluster.Servers, server)
 		for _, reported := range answer.response.GetShards() {
-			if int(reported.Shard) < len(cluster.Shards) && compareShardViews(reported, cluster.Shards[reported.Shard]) > 0 {
-				cluster.Shards[reported.Shard] = reported
+			generation := answer.response.Generations[reported.Shard]
+			if int(reported.Shard) < len(cluster.Shards) && cmp.Or(cmp.Compare(generation, generations[reported.Shard]), compareShardViews(reported, cluster.Shards[reported.Shard])) > 0 {
+				cluster.Shards[reported.Shard], generations[reported.Shard] = reported, generation
 			}
 		}
 	}
@@ -85,7 +87,7 @@ func (s *directoryCache) collectStatus(ctx context.Context) *umbrav1.GetClusterR
 	return cluster
 }
 
-// compareShardViews orders replicas' views of one shard by how current they are.
+// compareShardViews orders replicas' views of one generation of a shard by how current they are.
 func compareShardViews(a, b *umbrav1.ShardStatus) int {
 	return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Leader, b.Leader), cmp.Compare(a.CommitIndex, b.CommitIndex))
 }

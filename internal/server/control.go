@@ -31,7 +31,7 @@ type controlService struct {
 
 func (s *controlService) GetStatus(_ context.Context, request *serverpb.GetStatusRequest) (*serverpb.GetStatusResponse, error) {
 	current := s.loadView()
-	response := &serverpb.GetStatusResponse{Loads: s.loadMonitor.ListLoads(), Server: &umbrav1.ServerStatus{
+	response := &serverpb.GetStatusResponse{Loads: s.loadMonitor.ListLoads(), Generations: map[uint32]uint64{}, Server: &umbrav1.ServerStatus{
 		DirectoryRevision:    current.Revision,
 		CertificateExpiresAt: timestamppb.New(s.credentials.Certificate().NotAfter),
 		StartedAt:            timestamppb.New(s.startedAt),
@@ -49,7 +49,7 @@ func (s *controlService) GetStatus(_ context.Context, request *serverpb.GetStatu
 				ClockStepSeconds: member.ClockStep.Seconds(),
 			})
 		}
-		response.Shards = append(response.Shards, shardStatus)
+		response.Shards, response.Generations[shardID] = append(response.Shards, shardStatus), groupStatus.Generation
 	}
 	if request.IncludeRenewals {
 		response.Renewals = s.renewals.list()

@@ -1,22 +1,41 @@
 """The source files that a pickled call needs, as this process has imported them."""
 
-import inspect
 import io
+import os
 import pickle
 import sys
 import sysconfig
 import time
-from collections.abc import Iterator
 from pathlib import Path
-from types import CodeType, FunctionType, ModuleType
-from typing import Any
+from types import CodeType, ModuleType
+from typing import Any, NamedTuple
 from weakref import WeakKeyDictionary
 
-STANDARD_LIBRARY = Path(sysconfig.get_path("stdlib")).resolve()
-IMPORT_TIME = time.time()
+from umbra._source_check import find_edited_name, list_functions
 
-# Each module's source at its first use, with its functions and classes then. Running the module again replaces those.
-cached_sources: WeakKeyDictionary[ModuleType, tuple[dict[str, Any], bytes]] = WeakKeyDictionary()
+STANDARD_LIBRARY = Path(sysconfig.get_path("stdlib")).resolve()
+
+
+def get_process_start_time() -> float:
+    """Return when this process started, or the present time on a system that does not say."""
+    if sys.platform != "linux":
+        return time.time()
+    start_ticks = int(Path("/proc/self/stat").read_bytes().rpartition(b")")[2].split()[19])
+    return time.time() - time.clock_gettime(time.CLOCK_BOOTTIME) + start_ticks / os.sysconf("SC_CLK_TCK")
+
+
+PROCESS_START_TIME = get_process_start_time()
+
+
+class CachedSource(NamedTuple):
+    """A module's source at its first use. A reload replaces its spec, and any other update its functions' code."""
+
+    spec: object
+    code_by_id: dict[int, CodeType]
+    source: bytes
+
+
+cached_sources: WeakKeyDictionary[ModuleType, CachedSource] = WeakKeyDictionary()
 
 
 class ModuleCollector(pickle.Pickler):
@@ -49,36 +68,16 @@ def read_module_source(name: str) -> bytes:
         return b""
     if path.resolve().parent == STANDARD_LIBRARY:
         return b""
+    functions, spec = list_functions(module), getattr(module, "__spec__", None)
+    code_by_id = {id(function.__code__): function.__code__ for function in functions}
     cached = cached_sources.get(module)
-    if cached is None or any(vars(module).get(key) is not value for key, value in cached[0].items()):
+    if cached is None or cached.spec is not spec or not code_by_id.keys() <= cached.code_by_id.keys():
         source = path.read_bytes()
-        # An import hook may rewrite code, so only a file that was saved meanwhile is compared.
-        if path.stat().st_mtime > IMPORT_TIME:
-            check_functions(module, source)
-        definitions = {key: value for key, value in vars(module).items() if isinstance(value, FunctionType | type)}
-        cached_sources[module] = definitions, source
-    return cached_sources[module][1]
-
-
-def check_functions(module: ModuleType, source: bytes) -> None:
-    """Raise RuntimeError if source defines a function or a method of module differently than this process has it."""
-    compiled = list(list_nested_code(compile(source, module.__name__, "exec", dont_inherit=True)))
-    names = {code.co_qualname for code in compiled}
-    classes = [value for value in vars(module).values() if isinstance(value, type)]
-    for value in [value for owner in (module, *classes) for value in vars(owner).values()]:
-        function = value.__func__ if isinstance(value, staticmethod | classmethod) else value
-        if not isinstance(function, FunctionType):
-            continue
-        code = getattr(inspect.unwrap(function), "__code__", function.__code__)
-        if code.co_filename == module.__file__ and code.co_qualname in names and code not in compiled:
+        # An import hook may rewrite code, so only a file that was saved while this process ran is compared.
+        if path.stat().st_mtime > PROCESS_START_TIME and (edited_name := find_edited_name(module, functions, source)):
             raise RuntimeError(
-                f"{module.__file__} has changed since it was imported, so a task would run another "
-                f"{code.co_qualname}; reload the module, or restart the program"
+                f"{module.__file__} has changed since it was imported, so a task would run with another "
+                f"{edited_name}; reload the module, or restart the program"
             )
-
-
-def list_nested_code(code: CodeType) -> Iterator[CodeType]:
-    yield code
-    for constant in code.co_consts:
-        if isinstance(constant, CodeType):
-            yield from list_nested_code(constant)
+        cached = cached_sources[module] = CachedSource(spec, code_by_id, source)
+    return cached.source

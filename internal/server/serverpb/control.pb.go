@@ -79,7 +79,9 @@ type GetStatusResponse struct {
 	// The last renewal check of each node that has made one here, this server included.
 	Renewals []*Renewal `protobuf:"bytes,3,rep,name=renewals,proto3" json:"renewals,omitempty"`
 	// The shards that this server leads.
-	Loads         []*ShardLoad `protobuf:"bytes,11,rep,name=loads,proto3" json:"loads,omitempty"`
+	Loads []*ShardLoad `protobuf:"bytes,11,rep,name=loads,proto3" json:"loads,omitempty"`
+	// For each of shards, by its id, the consensus.Status.Generation of the replica.
+	Generations   map[uint32]uint64 `protobuf:"bytes,12,rep,name=generations,proto3" json:"generations,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -138,6 +140,13 @@ func (x *GetStatusResponse) GetRenewals() []*Renewal {
 func (x *GetStatusResponse) GetLoads() []*ShardLoad {
 	if x != nil {
 		return x.Loads
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetGenerations() map[uint32]uint64 {
+	if x != nil {
+		return x.Generations
 	}
 	return nil
 }
@@ -571,12 +580,16 @@ const file_server_serverpb_control_proto_rawDesc = "" +
 	"\n" +
 	"\x1dserver/serverpb/control.proto\x12\fumbra.server\x1a-cluster/directory/directorypb/directory.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1bledger/ledgerpb/quota.proto\x1a\x16umbra/v1/cluster.proto\x1a\x15umbra/v1/policy.proto\x1a\x15umbra/v1/tenant.proto\"=\n" +
 	"\x10GetStatusRequest\x12)\n" +
-	"\x10include_renewals\x18\x01 \x01(\bR\x0fincludeRenewals\"\xda\x01\n" +
+	"\x10include_renewals\x18\x01 \x01(\bR\x0fincludeRenewals\"\xee\x02\n" +
 	"\x11GetStatusResponse\x12.\n" +
 	"\x06server\x18\x01 \x01(\v2\x16.umbra.v1.ServerStatusR\x06server\x12-\n" +
 	"\x06shards\x18\x02 \x03(\v2\x15.umbra.v1.ShardStatusR\x06shards\x121\n" +
 	"\brenewals\x18\x03 \x03(\v2\x15.umbra.server.RenewalR\brenewals\x12-\n" +
-	"\x05loads\x18\v \x03(\v2\x17.umbra.server.ShardLoadR\x05loadsJ\x04\b\n" +
+	"\x05loads\x18\v \x03(\v2\x17.umbra.server.ShardLoadR\x05loads\x12R\n" +
+	"\vgenerations\x18\f \x03(\v20.umbra.server.GetStatusResponse.GenerationsEntryR\vgenerations\x1a>\n" +
+	"\x10GenerationsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\n" +
 	"\x10\v\"q\n" +
 	"\tShardLoad\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1e\n" +
@@ -626,7 +639,7 @@ func file_server_serverpb_control_proto_rawDescGZIP() []byte {
 	return file_server_serverpb_control_proto_rawDescData
 }
 
-var file_server_serverpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_server_serverpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_server_serverpb_control_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),              // 0: umbra.server.GetStatusRequest
 	(*GetStatusResponse)(nil),             // 1: umbra.server.GetStatusResponse
@@ -638,49 +651,51 @@ var file_server_serverpb_control_proto_goTypes = []any{
 	(*CheckRestartResponse)(nil),          // 7: umbra.server.CheckRestartResponse
 	(*ChangePolicyRequest)(nil),           // 8: umbra.server.ChangePolicyRequest
 	(*UpdateQuotaRequest)(nil),            // 9: umbra.server.UpdateQuotaRequest
-	(*v1.ServerStatus)(nil),               // 10: umbra.v1.ServerStatus
-	(*v1.ShardStatus)(nil),                // 11: umbra.v1.ShardStatus
-	(*directorypb.Directory)(nil),         // 12: umbra.directory.Directory
-	(*ledgerpb.AuditRecord)(nil),          // 13: umbra.ledger.AuditRecord
-	(*v1.Policy)(nil),                     // 14: umbra.v1.Policy
-	(*ledgerpb.Quota)(nil),                // 15: umbra.ledger.Quota
-	(*v1.UpdateQuotaRequest)(nil),         // 16: umbra.v1.UpdateQuotaRequest
-	(*v1.TransferLeadershipRequest)(nil),  // 17: umbra.v1.TransferLeadershipRequest
-	(*v1.CheckRestartRequest)(nil),        // 18: umbra.v1.CheckRestartRequest
-	(*v1.TransferLeadershipResponse)(nil), // 19: umbra.v1.TransferLeadershipResponse
-	(*ledgerpb.Policy)(nil),               // 20: umbra.ledger.Policy
-	(*v1.UpdateQuotaResponse)(nil),        // 21: umbra.v1.UpdateQuotaResponse
+	nil,                                   // 10: umbra.server.GetStatusResponse.GenerationsEntry
+	(*v1.ServerStatus)(nil),               // 11: umbra.v1.ServerStatus
+	(*v1.ShardStatus)(nil),                // 12: umbra.v1.ShardStatus
+	(*directorypb.Directory)(nil),         // 13: umbra.directory.Directory
+	(*ledgerpb.AuditRecord)(nil),          // 14: umbra.ledger.AuditRecord
+	(*v1.Policy)(nil),                     // 15: umbra.v1.Policy
+	(*ledgerpb.Quota)(nil),                // 16: umbra.ledger.Quota
+	(*v1.UpdateQuotaRequest)(nil),         // 17: umbra.v1.UpdateQuotaRequest
+	(*v1.TransferLeadershipRequest)(nil),  // 18: umbra.v1.TransferLeadershipRequest
+	(*v1.CheckRestartRequest)(nil),        // 19: umbra.v1.CheckRestartRequest
+	(*v1.TransferLeadershipResponse)(nil), // 20: umbra.v1.TransferLeadershipResponse
+	(*ledgerpb.Policy)(nil),               // 21: umbra.ledger.Policy
+	(*v1.UpdateQuotaResponse)(nil),        // 22: umbra.v1.UpdateQuotaResponse
 }
 var file_server_serverpb_control_proto_depIdxs = []int32{
-	10, // 0: umbra.server.GetStatusResponse.server:type_name -> umbra.v1.ServerStatus
-	11, // 1: umbra.server.GetStatusResponse.shards:type_name -> umbra.v1.ShardStatus
+	11, // 0: umbra.server.GetStatusResponse.server:type_name -> umbra.v1.ServerStatus
+	12, // 1: umbra.server.GetStatusResponse.shards:type_name -> umbra.v1.ShardStatus
 	3,  // 2: umbra.server.GetStatusResponse.renewals:type_name -> umbra.server.Renewal
 	2,  // 3: umbra.server.GetStatusResponse.loads:type_name -> umbra.server.ShardLoad
-	12, // 4: umbra.server.DirectoryOffer.directory:type_name -> umbra.directory.Directory
-	13, // 5: umbra.server.ChangePolicyRequest.audit:type_name -> umbra.ledger.AuditRecord
-	14, // 6: umbra.server.ChangePolicyRequest.policy:type_name -> umbra.v1.Policy
-	15, // 7: umbra.server.ChangePolicyRequest.quota:type_name -> umbra.ledger.Quota
-	13, // 8: umbra.server.UpdateQuotaRequest.audit:type_name -> umbra.ledger.AuditRecord
-	16, // 9: umbra.server.UpdateQuotaRequest.update:type_name -> umbra.v1.UpdateQuotaRequest
-	0,  // 10: umbra.server.ControlService.GetStatus:input_type -> umbra.server.GetStatusRequest
-	4,  // 11: umbra.server.ControlService.ExchangeDirectory:input_type -> umbra.server.DirectoryOffer
-	5,  // 12: umbra.server.ControlService.StageShard:input_type -> umbra.server.StageShardRequest
-	17, // 13: umbra.server.ControlService.TransferLeadership:input_type -> umbra.v1.TransferLeadershipRequest
-	18, // 14: umbra.server.ControlService.CheckRestart:input_type -> umbra.v1.CheckRestartRequest
-	8,  // 15: umbra.server.ControlService.ChangePolicy:input_type -> umbra.server.ChangePolicyRequest
-	9,  // 16: umbra.server.ControlService.UpdateQuota:input_type -> umbra.server.UpdateQuotaRequest
-	1,  // 17: umbra.server.ControlService.GetStatus:output_type -> umbra.server.GetStatusResponse
-	4,  // 18: umbra.server.ControlService.ExchangeDirectory:output_type -> umbra.server.DirectoryOffer
-	6,  // 19: umbra.server.ControlService.StageShard:output_type -> umbra.server.StageShardResponse
-	19, // 20: umbra.server.ControlService.TransferLeadership:output_type -> umbra.v1.TransferLeadershipResponse
-	7,  // 21: umbra.server.ControlService.CheckRestart:output_type -> umbra.server.CheckRestartResponse
-	20, // 22: umbra.server.ControlService.ChangePolicy:output_type -> umbra.ledger.Policy
-	21, // 23: umbra.server.ControlService.UpdateQuota:output_type -> umbra.v1.UpdateQuotaResponse
-	17, // [17:24] is the sub-list for method output_type
-	10, // [10:17] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	10, // 4: umbra.server.GetStatusResponse.generations:type_name -> umbra.server.GetStatusResponse.GenerationsEntry
+	13, // 5: umbra.server.DirectoryOffer.directory:type_name -> umbra.directory.Directory
+	14, // 6: umbra.server.ChangePolicyRequest.audit:type_name -> umbra.ledger.AuditRecord
+	15, // 7: umbra.server.ChangePolicyRequest.policy:type_name -> umbra.v1.Policy
+	16, // 8: umbra.server.ChangePolicyRequest.quota:type_name -> umbra.ledger.Quota
+	14, // 9: umbra.server.UpdateQuotaRequest.audit:type_name -> umbra.ledger.AuditRecord
+	17, // 10: umbra.server.UpdateQuotaRequest.update:type_name -> umbra.v1.UpdateQuotaRequest
+	0,  // 11: umbra.server.ControlService.GetStatus:input_type -> umbra.server.GetStatusRequest
+	4,  // 12: umbra.server.ControlService.ExchangeDirectory:input_type -> umbra.server.DirectoryOffer
+	5,  // 13: umbra.server.ControlService.StageShard:input_type -> umbra.server.StageShardRequest
+	18, // 14: umbra.server.ControlService.TransferLeadership:input_type -> umbra.v1.TransferLeadershipRequest
+	19, // 15: umbra.server.ControlService.CheckRestart:input_type -> umbra.v1.CheckRestartRequest
+	8,  // 16: umbra.server.ControlService.ChangePolicy:input_type -> umbra.server.ChangePolicyRequest
+	9,  // 17: umbra.server.ControlService.UpdateQuota:input_type -> umbra.server.UpdateQuotaRequest
+	1,  // 18: umbra.server.ControlService.GetStatus:output_type -> umbra.server.GetStatusResponse
+	4,  // 19: umbra.server.ControlService.ExchangeDirectory:output_type -> umbra.server.DirectoryOffer
+	6,  // 20: umbra.server.ControlService.StageShard:output_type -> umbra.server.StageShardResponse
+	20, // 21: umbra.server.ControlService.TransferLeadership:output_type -> umbra.v1.TransferLeadershipResponse
+	7,  // 22: umbra.server.ControlService.CheckRestart:output_type -> umbra.server.CheckRestartResponse
+	21, // 23: umbra.server.ControlService.ChangePolicy:output_type -> umbra.ledger.Policy
+	22, // 24: umbra.server.ControlService.UpdateQuota:output_type -> umbra.v1.UpdateQuotaResponse
+	18, // [18:25] is the sub-list for method output_type
+	11, // [11:18] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_server_serverpb_control_proto_init() }
@@ -694,7 +709,7 @@ func file_server_serverpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_server_serverpb_control_proto_rawDesc), len(file_server_serverpb_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,91 @@
+"""The source that the executor sends for a module whose file is edited."""
+
+import importlib
+import sys
+import tempfile
+import unittest
+from pathlib import Path
+from types import ModuleType
+from unittest import mock
+
+from umbra._module_source import read_module_source
+
+# Each has a 10 that decides the result of a call.
+SOURCES = {
+    "body": "def scale(x): return x * 10",
+    "default": "def scale(x, factor=10): return x * factor",
+    "keyword default": "def scale(x, *, factor=2 * 10): return x * factor",
+    "cached function": "import functools\n@functools.cache\ndef scale(x): return x * 10",
+    "closure of a decorator": "def wrap(f): return lambda x: f(x)\n@wrap\ndef scale(x): return x * 10",
+    "property": "class Model:\n    @property\n    def factor(self): return 10",
+    "class attribute": "class Model:\n    factor: int = 10",
+    "constant": "FACTORS = {'red': 10}\ndef scale(x): return x * FACTORS['red']",
+}
+
+# Its values change as it runs, or as its classes are created.
+STATEFUL_SOURCE = """
+import dataclasses, enum
+results, call_count = [], 0
+class Color(enum.Enum):
+    RED = 1
+@dataclasses.dataclass(slots=True)
+class Point:
+    x: int = 1
+def record(value, seen={}):
+    global call_count
+    call_count += 1
+    results.append(value)
+    seen[value] = True
+"""
+
+
+class ModuleSourceTest(unittest.TestCase):
+    def setUp(self) -> None:
+        directory = self.enterContext(tempfile.TemporaryDirectory())
+        self.path = Path(directory) / "edited.py"
+        self.enterContext(mock.patch.object(sys, "path", [directory, *sys.path]))
+        self.enterContext(mock.patch.object(sys, "dont_write_bytecode", True))
+        self.enterContext(mock.patch.dict(sys.modules))
+
+    def import_source(self, source: str) -> ModuleType:
+        self.path.write_text(source)
+        sys.modules.pop("edited", None)
+        importlib.invalidate_caches()
+        return importlib.import_module("edited")
+
+    def test_edit_before_the_first_use_is_refused_until_a_reload(self) -> None:
+        for name, source in SOURCES.items():
+            with self.subTest(name):
+                module = self.import_source(source)
+                self.path.write_text(edited := source.replace("10", "99"))
+                with self.assertRaisesRegex(RuntimeError, "has changed since it was imported"):
+                    read_module_source("edited")
+                importlib.reload(module)
+                self.assertEqual(read_module_source("edited").decode(), edited)
+
+    def test_edit_after_the_first_use_counts_only_after_a_reload(self) -> None:
+        for name, source in SOURCES.items():
+            with self.subTest(name):
+                module = self.import_source(source)
+                read_module_source("edited")
+                self.path.write_text(edited := source.replace("10", "99"))
+                self.assertEqual(read_module_source("edited").decode(), source)
+                importlib.reload(module)
+                self.assertEqual(read_module_source("edited").decode(), edited)
+
+    def test_code_that_is_replaced_in_place_counts_as_a_reload(self) -> None:
+        module = self.import_source(SOURCES["body"])
+        read_module_source("edited")
+        self.path.write_text(edited := SOURCES["body"].replace("10", "99"))
+        module.scale.__code__ = compile(edited, str(self.path), "exec").co_consts[0]
+        self.assertEqual(read_module_source("edited").decode(), edited)
+
+    def test_variables_are_no_edit(self) -> None:
+        self.import_source(STATEFUL_SOURCE).record(1)
+        self.assertEqual(read_module_source("edited").decode(), STATEFUL_SOURCE)
+
+    @unittest.expectedFailure  # Known issue: executor-misses-computed-edit.
+    def test_edit_of_a_computed_value_is_refused(self) -> None:
+        self.import_source("FACTOR = abs(10)")
+        self.path.write_text("FACTOR = abs(99)")
+        self.assertRaises(RuntimeError, read_module_source, "edited")
