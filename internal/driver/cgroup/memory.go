@@ -30,8 +30,14 @@ func (g *Group) configureMemory(limitBytes int64) error {
 	if g.Paths.IsUnified() {
 		return errors.Join(g.SetMemoryLimit(limitBytes), cgroups.WriteFile(directory, "memory.oom.group", "1"))
 	}
-	// Version 1 counts the buffers of network sockets separately, and only once they have a limit.
-	return errors.Join(g.SetMemoryLimit(limitBytes), cgroups.WriteFile(directory, "memory.kmem.tcp.limit_in_bytes", fmt.Sprint(limitBytes)), g.subscribeToOOMEvents())
+	return errors.Join(
+		g.SetMemoryLimit(limitBytes),
+		// Version 1 counts the buffers of network sockets separately, and only once they have a limit.
+		cgroups.WriteFile(directory, "memory.kmem.tcp.limit_in_bytes", fmt.Sprint(limitBytes)),
+		// A group inherits oom_kill_disable, with which a job would sleep at its limit.
+		cgroups.WriteFile(directory, "memory.oom_control", "0"),
+		g.subscribeToOOMEvents(),
+	)
 }
 
 func (g *Group) subscribeToOOMEvents() error {

@@ -41,26 +41,36 @@ func readSpec(specPath string, names []string) (kind string, accesses []Access, 
 	if _, kind, _ = strings.Cut(spec.Kind, "/"); kind == "" {
 		return "", nil, fmt.Errorf("kind is %q, expected VENDOR/CLASS", spec.Kind)
 	}
-	nameByNode := map[string]string{}
+	var devices []cdi.Device
 	for _, name := range names {
 		index := slices.IndexFunc(spec.Devices, func(device cdi.Device) bool { return device.Name == name })
 		if index < 0 {
 			return "", nil, fmt.Errorf("it has no device %q", name)
 		}
-		edits := spec.Devices[index].ContainerEdits
-		for _, node := range edits.DeviceNodes {
-			if other, isUsed := nameByNode[node.Path]; isUsed {
-				return "", nil, fmt.Errorf("the devices %q and %q both have %s", other, name, node.Path)
-			}
-			nameByNode[node.Path] = name
-		}
 		access := newAccess()
-		if err := cmp.Or(access.addEdits(spec.ContainerEdits), access.addEdits(edits)); err != nil {
+		if err := cmp.Or(access.addEdits(spec.ContainerEdits), access.addEdits(spec.Devices[index].ContainerEdits)); err != nil {
 			return "", nil, fmt.Errorf("device %q: %w", name, err)
 		}
-		accesses = append(accesses, access)
+		devices, accesses = append(devices, spec.Devices[index]), append(accesses, access)
 	}
-	return kind, accesses, nil
+	return kind, accesses, checkOwnNodes(devices)
+}
+
+// checkOwnNodes refuses a device that the others give access to, such as a second name or "all". Devices may share a control node.
+func checkOwnNodes(devices []cdi.Device) error {
+	deviceCounts := map[string]int{}
+	for _, device := range devices {
+		for _, node := range device.ContainerEdits.DeviceNodes {
+			deviceCounts[node.Path]++
+		}
+	}
+	for _, device := range devices {
+		nodes := device.ContainerEdits.DeviceNodes
+		if len(nodes) > 0 && !slices.ContainsFunc(nodes, func(node *cdi.DeviceNode) bool { return deviceCounts[node.Path] == 1 }) {
+			return fmt.Errorf("device %q has no node of its own: another device has %s too", device.Name, nodes[0].Path)
+		}
+	}
+	return nil
 }
 
 func newAccess() Access { return Access{map[string]string{}, map[string]string{}} }
@@ -81,8 +91,9 @@ func (a Access) addEdits(edits cdi.ContainerEdits) error {
 	for _, mount := range edits.Mounts {
 		directory, name := path.Split(mount.ContainerPath)
 		if strings.Contains(name, ".so") {
-			a.Mounts[path.Join(LibraryDirectory, name)] = mount.HostPath
-			a.Mounts[path.Join(LibraryDirectory, cmp.Or(readSoname(mount.HostPath), name))] = mount.HostPath
+			for _, loadedName := range listLibraryNames(mount.HostPath, name) {
+				a.Mounts[path.Join(LibraryDirectory, loadedName)] = mount.HostPath
+			}
 		} else if strings.HasSuffix(directory, "bin/") {
 			a.Mounts[path.Join(ProgramDirectory, name)] = mount.HostPath
 		} else if !slices.ContainsFunc([]string{"/usr/", "/lib", "/etc/"}, func(prefix string) bool { return strings.HasPrefix(directory, prefix) }) {
@@ -97,15 +108,19 @@ func (a Access) addEdits(edits cdi.ContainerEdits) error {
 	return nil
 }
 
-// readSoname returns the name by which programs load a library, which ldconfig would link, or "".
-func readSoname(libraryPath string) string {
+// listLibraryNames returns the names by which jobs load a library: fileName, and the one that ldconfig would link.
+// A 32-bit library has none, since no job can run 32-bit code, and it would hide the 64-bit build.
+func listLibraryNames(libraryPath, fileName string) []string {
 	file, err := elf.Open(libraryPath)
 	if err != nil {
-		return ""
+		return []string{fileName}
 	}
 	defer file.Close()
-	if names, _ := file.DynString(elf.DT_SONAME); len(names) > 0 {
-		return path.Base(names[0])
+	if file.Class == elf.ELFCLASS32 {
+		return nil
 	}
-	return ""
+	if sonames, _ := file.DynString(elf.DT_SONAME); len(sonames) > 0 {
+		return []string{fileName, path.Base(sonames[0])}
+	}
+	return []string{fileName}
 }

@@ -18,6 +18,8 @@ type Claim struct {
 	// The pool's mutex guards the rest. changeCount counts the changes of isRunning.
 	isRunning   bool
 	changeCount int
+	// drainEnd is drainTimeout after the last stop of a job on these devices.
+	drainEnd time.Time
 }
 
 // ClaimDevices waits until the devices of task have room for it. The ledger frees a device when it fences an instance, before that has ended.
@@ -63,8 +65,19 @@ func (c *Claim) Release() {
 	c.pool.mutex.Lock()
 	defer c.pool.mutex.Unlock()
 	c.pool.claims = slices.DeleteFunc(c.pool.claims, func(other *Claim) bool { return other == c })
-	c.changeCount++
+	if c.changeCount++; c.isRunning {
+		c.beginDrain()
+	}
 	close(c.released)
+}
+
+// beginDrain follows a stop of the job, whose queued work the meter cannot tell from that of others. The caller holds the pool's mutex.
+func (c *Claim) beginDrain() {
+	for _, other := range c.pool.claims {
+		if c.getSharedMask(other) != 0 {
+			other.drainEnd = time.Now().Add(drainTimeout)
+		}
+	}
 }
 
 // SetRunning records whether the job has the power for its devices. While it has not, they are
@@ -78,6 +91,7 @@ func (c *Claim) SetRunning(isRunning bool, endJob func(cause error)) {
 	c.isRunning = isRunning
 	c.changeCount++
 	if !isRunning && c.pool.config.MeterCommand != "" {
+		c.beginDrain()
 		go c.watchSuspension(c.changeCount, endJob)
 	}
 }
@@ -85,17 +99,21 @@ func (c *Claim) SetRunning(isRunning bool, endJob func(cause error)) {
 // watchSuspension lasts as long as the suspension, because queued work that draws little may precede work that draws much.
 func (c *Claim) watchSuspension(changeCount int, endJob func(cause error)) {
 	for {
-		time.Sleep(drainTimeout)
-		mask, isSuspended := c.findUnpaidDevices(changeCount)
+		mask, drainEnd, isSuspended := c.findUnpaidDevices(changeCount)
 		if !isSuspended {
 			return
 		}
+		if delay := time.Until(drainEnd); delay > 0 {
+			time.Sleep(delay)
+			continue
+		}
 		if err := c.pool.checkIdleDevices(mask); err != nil {
-			if laterMask, _ := c.findUnpaidDevices(changeCount); laterMask == mask {
+			if laterMask, laterEnd, _ := c.findUnpaidDevices(changeCount); laterMask == mask && laterEnd.Equal(drainEnd) {
 				endJob(err)
 				return
 			}
 		}
+		time.Sleep(drainTimeout)
 	}
 }
 
@@ -111,12 +129,12 @@ func (p *Pool) checkIdleDevices(mask uint64) error {
 	return err
 }
 
-// findUnpaidDevices returns the claim's devices that no running job shares, if the suspension that began at changeCount has lasted.
-func (c *Claim) findUnpaidDevices(changeCount int) (mask uint64, isSuspended bool) {
+// findUnpaidDevices returns the claim's devices that no running job shares, and its drainEnd, if the suspension that began at changeCount has lasted.
+func (c *Claim) findUnpaidDevices(changeCount int) (mask uint64, drainEnd time.Time, isSuspended bool) {
 	c.pool.mutex.Lock()
 	defer c.pool.mutex.Unlock()
 	if c.changeCount != changeCount {
-		return 0, false
+		return 0, time.Time{}, false
 	}
 	mask = c.task.DeviceMask
 	for _, other := range c.pool.claims {
@@ -124,5 +142,5 @@ func (c *Claim) findUnpaidDevices(changeCount int) (mask uint64, isSuspended boo
 			mask &^= c.getSharedMask(other)
 		}
 	}
-	return mask, true
+	return mask, c.drainEnd, true
 }

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -28,4 +29,31 @@ func TestAnotherTenantWaitsUntilEveryClaimIsReleased(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestSharedDeviceIsMeasuredOnlyOnceItsLastJobHasDrained(t *testing.T) {
+	for name, stop := range map[string]func(*Claim){
+		"suspension": func(c *Claim) { c.SetRunning(false, func(error) {}) },
+		"exit":       (*Claim).Release,
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				pool := require.Value(NewPool(Config{StandInCount: 1, PowerWatts: 60, MeterCommand: "echo 60"}))
+				task := &ledgerpb.Task{DeviceMask: 1, Spec: &ledgerpb.Spec{Resources: &ledgerpb.DeviceRequest{Thousandths: 500}}}
+				first, second := require.Value(pool.ClaimDevices(t.Context(), task)), require.Value(pool.ClaimDevices(t.Context(), task))
+				endTimes := make(chan time.Time)
+				first.SetRunning(true, nil)
+				second.SetRunning(true, nil)
+				first.SetRunning(false, func(error) { endTimes <- time.Now() })
+				time.Sleep(2*drainTimeout - time.Millisecond)
+
+				stoppedAt := time.Now()
+				stop(second)
+
+				if delay := (<-endTimes).Sub(stoppedAt); delay != drainTimeout {
+					t.Errorf("the first job was ended %v after the stop of the second, expected %v", delay, drainTimeout)
+				}
+			})
+		})
+	}
 }

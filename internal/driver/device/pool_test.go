@@ -58,15 +58,14 @@ func writeSpec(t *testing.T, spec string) string {
 func TestDevicesMayShareAControlNode(t *testing.T) {
 	specPath := writeSpec(t, `devices:
 - {name: a, containerEdits: {deviceNodes: [{path: /dev/null}, {path: /dev/zero}]}}
-- {name: b, containerEdits: {deviceNodes: [{path: /dev/null}, {path: /dev/urandom}]}}`)
-	for _, name := range []string{"a", "b"} {
-		_, _, err := readSpec(specPath, []string{name})
-		require.NoError(t, err)
+- {name: b, containerEdits: {deviceNodes: [{path: /dev/null}, {path: /dev/urandom}]}}
+- {name: alias, containerEdits: {deviceNodes: [{path: /dev/null}, {path: /dev/zero}]}}
+- {name: all, containerEdits: {deviceNodes: [{path: /dev/null}, {path: /dev/zero}, {path: /dev/urandom}]}}`)
+	for names, isValid := range map[string]bool{"a b": true, "all": true, "a a": false, "a alias": false, "all b": false} {
+		if _, _, err := readSpec(specPath, strings.Fields(names)); (err == nil) != isValid {
+			t.Errorf("devices %s: error = %v, expected isValid=%t", names, err, isValid)
+		}
 	}
-
-	_, _, err := readSpec(specPath, []string{"a", "b"})
-
-	require.ExpectedFailure(t, "shared-device-node-is-refused", err)
 }
 
 // writeLibrary returns the path of a file that has only header.
@@ -90,9 +89,7 @@ containerEdits:
 	_, accesses, err := readSpec(specPath, []string{"a"})
 
 	require.NoError(t, err)
-	var violation error
 	if actual := accesses[0].Mounts[LibraryDirectory+"/libgpu.so"]; actual != path64 {
-		violation = fmt.Errorf("library = %s, expected %s", actual, path64)
+		t.Errorf("library = %s, expected %s", actual, path64)
 	}
-	require.ExpectedFailure(t, "device-library-has-wrong-class", violation)
 }

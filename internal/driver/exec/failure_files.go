@@ -28,11 +28,13 @@ func (i exitedInstance) KeepFailureFiles(ctx context.Context) {
 
 // keepFailureFiles ignores errors: a failed job may lack any of the paths, and its exit matters more than its files.
 func keepFailureFiles(ctx context.Context, job driver.Job, workingDirectory string, isJobAlive bool) {
-	files := &outputSet{directory: locateFailureDirectory(job), spoolDirectory: job.ScratchDirectory, quotaBytes: maxFailureBytes, isJobAlive: isJobAlive}
+	files := &outputSet{
+		directory: locateFailureDirectory(job), spoolDirectory: job.ScratchDirectory, quotaBytes: maxFailureBytes, isJobAlive: isJobAlive, skipsLargeFiles: true,
+	}
 	if len(job.Task.Spec.FailurePaths) == 0 || os.RemoveAll(files.directory) != nil || os.Mkdir(files.directory, 0o700) != nil {
 		return
 	}
-	for _, pattern := range job.Task.Spec.FailurePaths { // A path that exceeds the limit leaves room for a smaller one.
+	for _, pattern := range job.Task.Spec.FailurePaths { // An error in one pattern must not end the others.
 		_, _ = files.stageDeclared(ctx, workingDirectory, []string{pattern})
 	}
 }

@@ -53,6 +53,8 @@ type outputSet struct {
 	spooledBytes   atomic.Int64
 	// isJobAlive is set if the job may yet use the files that stageDeclared finds.
 	isJobAlive bool
+	// skipsLargeFiles makes stageDeclared omit a file that exceeds the rest of the quota, and continue.
+	skipsLargeFiles bool
 
 	mutex          sync.Mutex
 	totalBytes     int64
@@ -176,7 +178,7 @@ func (s *outputSet) createInDirectory(name string, sizeBytes int64, create func(
 		missing = append(missing, parent)
 	}
 	directoryCount := s.directoryCount + int64(len(missing))
-	if s.totalBytes+sizeBytes+max(0, directoryCount-freeDirectoryCount)*directoryBytes > s.quotaBytes {
+	if sizeBytes > s.computeFreeBytes(directoryCount) {
 		return fmt.Errorf("%w: more than %d bytes in all, with %d directories", errOutputLimit, s.quotaBytes, directoryCount)
 	}
 	err := os.MkdirAll(directory, 0o700)
@@ -191,6 +193,17 @@ func (s *outputSet) createInDirectory(name string, sizeBytes int64, create func(
 	}
 	s.directoryCount, s.totalBytes = directoryCount, s.totalBytes+sizeBytes
 	return nil
+}
+
+// computeFreeBytes returns the rest of the quota with directoryCount directories. The caller holds the mutex.
+func (s *outputSet) computeFreeBytes(directoryCount int64) int64 {
+	return s.quotaBytes - s.totalBytes - max(0, directoryCount-freeDirectoryCount)*directoryBytes
+}
+
+func (s *outputSet) getFreeBytes() int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.computeFreeBytes(s.directoryCount)
 }
 
 // spoolWriter bounds the bytes of all spooled files together.
@@ -260,6 +273,7 @@ func (s *outputSet) stageDeclared(ctx context.Context, stateDirectory string, pa
 		case err != nil, isVisited[name], name == ".":
 		case info.IsDir():
 			err = s.addEmptyDirectory(name)
+		case s.skipsLargeFiles && info.Size() > s.getFreeBytes():
 		default:
 			var output *umbrav1.Output
 			if output, err = s.stageFile(ctx, stateView{root}, name, info); err == nil {

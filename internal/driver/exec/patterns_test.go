@@ -44,5 +44,6 @@ func TestFailureFileBeyondTheLimitDropsNoSmallerMatch(t *testing.T) {
 	}
 	require.NoError(t, checkLogIsKept("e*"))
 
-	require.ExpectedFailure(t, "large-file-drops-failure-files", checkLogIsKept("*"))
+	require.NoError(t, checkLogIsKept("*"))
+	require.NoError(t, checkLogIsKept("."))
 }

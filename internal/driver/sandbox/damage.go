@@ -28,7 +28,7 @@ func (j *job) findDamage(commandExit *Exit) *Exit {
 		if exit == nil && (*commandExit == Exit{} || j.directive.Signal != 0) {
 			return j.fullDisk.checkWrites()
 		}
-		return exit
+		return cmp.Or(exit, j.findRefusedMemory(commandExit))
 	}
 	exit := j.checkMemory()
 	isCheap := time.Duration(j.storageCheckCost.Load()) <= maxPauseStorageCheckCost
@@ -58,6 +58,15 @@ func (j *job) findMemoryKill() *Exit {
 		return &Exit{Code: killedCode, Failure: fmt.Sprintf("the kernel killed the job for exceeding its memory_bytes=%d", j.setup.MemoryBytes), IsOutOfMemory: true}
 	}
 	return new(hostMemoryExit)
+}
+
+// findRefusedMemory returns the exit of a job that has failed with exit after the refusal of an allocation above its memory, or nil.
+func (j *job) findRefusedMemory(exit *Exit) *Exit {
+	if j.interceptor == nil || j.interceptor.refusedMemoryBytes.Load() == 0 {
+		return nil
+	}
+	return &Exit{Code: exit.Code, IsOutOfMemory: true, Failure: fmt.Sprintf("the job failed after it was refused %d bytes, more than its memory_bytes=%d",
+		j.interceptor.refusedMemoryBytes.Load(), j.setup.MemoryBytes)}
 }
 
 // checkPolledExit checks the memory of a job without a cgroup whose command has ended with exit.

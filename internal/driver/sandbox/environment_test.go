@@ -81,6 +81,29 @@ for path in PATHS:
     assert try_lock(path)`, 1<<30, 1<<20).requireSuccess()
 }
 
+func TestLockKeepsNoFileOpenThatItsJobHasClosed(t *testing.T) {
+	t.Parallel()
+	startProgram(t, `
+import fcntl, select
+for reader, writer in os.pipe(), [end.detach() for end in socket.socketpair()], os.openpty():
+    fcntl.flock(writer, fcntl.LOCK_EX)
+    os.close(writer)
+    assert select.select([reader], [], [], 30)[0], os.readlink(f"/proc/self/fd/{reader}")`, 1<<30, 1<<20).requireSuccess()
+}
+
+func TestFailureAfterARefusedAllocationIsALackOfMemory(t *testing.T) {
+	const allocate = `assert libc.posix_fallocate(os.open("/dev/shm/segment", os.O_CREAT | os.O_RDWR), ctypes.c_long(0), ctypes.c_long(100 * MIB)) != 0` + "\n"
+	runWithEachLimiter(t, func(t *testing.T, limiter option) {
+		t.Parallel()
+		for _, storageBytes := range []int64{1 << 20, 1 << 30} {
+			if exit := startProgram(t, allocate+"exit(3)", 64<<20, storageBytes, limiter).Wait(); exit.Code != 3 || !exit.IsOutOfMemory {
+				t.Errorf("storageBytes=%d: exit = %+v, expected code 3 and a lack of memory", storageBytes, exit)
+			}
+		}
+		startProgram(t, allocate, 64<<20, 1<<20, limiter).requireSuccess()
+	})
+}
+
 func TestRecordLocksOnDevicesApplyWithinOneJob(t *testing.T) {
 	t.Parallel()
 	const tryLock = `result = libc.lockf(os.open("/dev/full", os.O_WRONLY), os.F_TLOCK, ctypes.c_long(0))` + "\n"
@@ -139,13 +162,9 @@ assert open("`+directory+`/file").read() == "2"`)
 
 func TestCgroupViewOfVersion1HasBothMemoryLimits(t *testing.T) {
 	files := listCgroupFiles(Spec{MemoryBytes: 400e6}, false)
-	if limit := files["memory/memory.limit_in_bytes"]; limit != "400000000" {
-		t.Fatalf("memory.limit_in_bytes = %q, expected 400000000", limit)
+	for _, name := range []string{"memory.limit_in_bytes", "memory.soft_limit_in_bytes"} {
+		if limit := files["memory/"+name]; limit != "400000000" {
+			t.Errorf("%s = %q, expected 400000000", name, limit)
+		}
 	}
-
-	var violation error
-	if files["memory/memory.soft_limit_in_bytes"] == "" {
-		violation = errors.New("the view lacks memory.soft_limit_in_bytes, without which libuv ignores the limit")
-	}
-	require.ExpectedFailure(t, "node-ignores-memory-limit", violation)
 }

@@ -21,13 +21,15 @@ type hostFileLock struct {
 	descriptor    int
 	device, inode uint64
 	isExclusive   bool
+	// isDevice is set if the last close of the file has an effect, such as the hangup of a terminal.
+	isDevice bool
 }
 
 // applyOperation is flock with LOCK_NB. It takes ownership of descriptor.
 func (l *hostFileLocks) applyOperation(descriptor, operation int) error {
 	var status unix.Stat_t
 	err := unix.Fstat(descriptor, &status)
-	requested := hostFileLock{descriptor, status.Dev, status.Ino, operation == unix.LOCK_EX}
+	requested := hostFileLock{descriptor, status.Dev, status.Ino, operation == unix.LOCK_EX, status.Mode&unix.S_IFMT == unix.S_IFCHR}
 	l.releaseLocks(func(lock hostFileLock) bool { return isSameOpenFile(descriptor, unix.Getpid(), lock.descriptor) })
 	if err != nil || operation == unix.LOCK_UN {
 		unix.Close(descriptor)
@@ -50,6 +52,15 @@ func (l *hostFileLocks) applyOperation(descriptor, operation int) error {
 	}
 	unix.Close(descriptor)
 	return err
+}
+
+func (l *hostFileLocks) hasDeviceLock() bool {
+	return slices.ContainsFunc(l.held, func(lock hostFileLock) bool { return lock.isDevice })
+}
+
+// releaseClosedDevices keeps the supervisor from holding a device open after the job has closed it.
+func (l *hostFileLocks) releaseClosedDevices() {
+	l.releaseLocks(func(lock hostFileLock) bool { return lock.isDevice && !l.isOpenInJob(lock.descriptor) })
 }
 
 func (l *hostFileLocks) releaseLocks(matches func(hostFileLock) bool) {

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -52,6 +53,10 @@ type interceptor struct {
 	listener                  int
 	ownerID                   int
 	memoryBytes, storageBytes int64
+	// stateMountID is that of WorkingDirectory, and scratchDevice that of /tmp and /dev/shm.
+	stateMountID, scratchDevice uint64
+	// refusedMemoryBytes is the length of the last preallocation that was refused for exceeding memoryBytes, or 0.
+	refusedMemoryBytes atomic.Int64
 	// freeSessionCount is how many more sessions are certain to be within maxUnconfinedSessions.
 	freeSessionCount int
 	isConfined       bool
@@ -61,9 +66,11 @@ type interceptor struct {
 }
 
 func newInterceptor(n *namespaces, listener int, config setup) *interceptor {
-	return &interceptor{
+	i := &interceptor{
 		namespaces: n, listener: listener, ownerID: config.OwnerID, memoryBytes: config.MemoryBytes, storageBytes: config.StorageBytes, locks: hostFileLocks{tree: n.tree},
 	}
+	i.stateMountID, i.scratchDevice = i.statPath(WorkingDirectory).Mnt_id, getDevice(i.statPath(temporaryDirectory))
+	return i
 }
 
 // serveCalls closes the listener once ctx has ended. It takes no thread while it waits.
@@ -75,10 +82,10 @@ func (i *interceptor) serveCalls(ctx context.Context) {
 	defer i.locks.releaseLocks(func(hostFileLock) bool { return true })
 	for ctx.Err() == nil {
 		_ = connection.Control(func(uintptr) { _ = file.SetReadDeadline(i.retryLocks()) }) // Both fail only once file is closed.
-		hadWaiters := len(i.lockWaiters) > 0
+		hadRetries := i.hasRetries()
 		_ = connection.Read(func(uintptr) (isDone bool) {
 			i.answerPendingCalls(ctx)
-			return !hadWaiters && len(i.lockWaiters) > 0
+			return !hadRetries && i.hasRetries()
 		})
 	}
 }
@@ -97,16 +104,19 @@ func (i *interceptor) answerPendingCalls(ctx context.Context) {
 	}
 }
 
-// retryLocks returns when to call it again, or the zero time if no call waits.
+func (i *interceptor) hasRetries() bool { return len(i.lockWaiters) > 0 || i.locks.hasDeviceLock() }
+
+// retryLocks returns when to call it again, or the zero time unless hasRetries holds.
 func (i *interceptor) retryLocks() time.Time {
 	startedAt, waiters := time.Now(), i.lockWaiters
 	i.lockWaiters = nil
+	i.locks.releaseClosedDevices()
 	for _, call := range waiters {
 		if i.callListener(unix.SECCOMP_IOCTL_NOTIF_ID_VALID, unsafe.Pointer(&call.id)) == nil {
 			i.answerCall(&call)
 		}
 	}
-	if len(i.lockWaiters) == 0 {
+	if !i.hasRetries() {
 		return time.Time{}
 	}
 	return time.Now().Add(max(lockRetryInterval, lockRetryCostRatio*time.Since(startedAt)))
@@ -129,13 +139,7 @@ func (i *interceptor) answerCall(call *notification) {
 			return
 		}
 	case unix.SYS_FALLOCATE:
-		limit := i.storageBytes
-		if i.isInMemory(statDescriptor(int(call.threadID), call.arguments[0])) {
-			limit = i.memoryBytes
-		}
-		if call.arguments[3] > uint64(limit) {
-			err = unix.EDQUOT
-		}
+		err = i.admitPreallocation(statDescriptor(int(call.threadID), call.arguments[0]), int64(call.arguments[3]))
 	case unix.SYS_FLOCK:
 		var isEmulated bool
 		if isEmulated, err = i.lockHostFile(call); isEmulated {
@@ -158,6 +162,18 @@ func (i *interceptor) answerCall(call *notification) {
 	_ = i.callListener(unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&response)) // fails only if the caller was interrupted
 }
 
+// admitPreallocation precedes a fallocate. It leaves a negative length to the kernel.
+func (i *interceptor) admitPreallocation(file unix.Statx_t, length int64) error {
+	switch isInMemory := i.isInMemory(file); {
+	case isInMemory && length > i.memoryBytes:
+		i.refusedMemoryBytes.Store(length)
+		return unix.EDQUOT
+	case !isInMemory && length > i.storageBytes:
+		return unix.EDQUOT
+	}
+	return nil
+}
+
 func (i *interceptor) statPath(path string) (status unix.Statx_t) {
 	_ = unix.Statx(unix.AT_FDCWD, getRootPath(i.tree.initID)+path, 0, unix.STATX_MNT_ID, &status) // fails only once the job is gone
 	return status
@@ -165,7 +181,7 @@ func (i *interceptor) statPath(path string) (status unix.Statx_t) {
 
 // isInMemory reports whether a file is in the job's /tmp or /dev/shm, or is one of memfd_create.
 func (i *interceptor) isInMemory(file unix.Statx_t) bool {
-	return getDevice(file) == getDevice(i.statPath(temporaryDirectory)) || getDevice(file) == findMemoryFileDevice()
+	return getDevice(file) == i.scratchDevice || getDevice(file) == findMemoryFileDevice()
 }
 
 var findMemoryFileDevice = sync.OnceValue(func() uint64 {
@@ -178,11 +194,16 @@ var findMemoryFileDevice = sync.OnceValue(func() uint64 {
 
 func getDevice(file unix.Statx_t) uint64 { return unix.Mkdev(file.Dev_major, file.Dev_minor) }
 
+// isPrivate reports whether no other job can open file.
+func (i *interceptor) isPrivate(file *openFile) bool {
+	return file.hasType(unix.S_IFIFO) || file.hasType(unix.S_IFSOCK) || file.status.Mnt_id == i.stateMountID ||
+		i.isInMemory(file.status) || getDevice(file.status) == i.overlayDevice
+}
+
 // lockHostFile takes a flock call. It leaves an invalid one to the kernel, and one for a file that no other job can lock.
 func (i *interceptor) lockHostFile(call *notification) (isEmulated bool, err error) {
 	file, operation := findThreadFile(int(call.threadID), call.arguments[0]), int(int32(call.arguments[1]))&^unix.LOCK_NB
-	if operation != unix.LOCK_SH && operation != unix.LOCK_EX && operation != unix.LOCK_UN || file.readStatus() != nil ||
-		file.status.Mnt_id == i.statPath(WorkingDirectory).Mnt_id || i.isInMemory(file.status) || getDevice(file.status) == i.overlayDevice {
+	if operation != unix.LOCK_SH && operation != unix.LOCK_EX && operation != unix.LOCK_UN || file.readStatus() != nil || i.isPrivate(file) {
 		return false, nil
 	}
 	duplicate, err := duplicateDescriptor(file)

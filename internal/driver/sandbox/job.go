@@ -77,6 +77,8 @@ type job struct {
 	memory   memoryMeter
 	storage  storageMeter
 	fullDisk fullDiskDetector
+	// interceptor is nil until the command starts, and for a filter without a listener.
+	interceptor *interceptor
 	// storageCheckCost is the time.Duration of CPU time that the last periodic check of the storage took.
 	storageCheckCost atomic.Int64
 

@@ -76,7 +76,8 @@ func (j *job) launchCommand() (err error) {
 	if err != nil {
 		return fmt.Errorf("%w: take the listener of the system call filter: %w", driver.ErrHostFault, err)
 	}
-	go newInterceptor(j.namespaces, listener, j.setup).serveCalls(j.ctx)
+	j.interceptor = newInterceptor(j.namespaces, listener, j.setup)
+	go j.interceptor.serveCalls(j.ctx)
 	return nil
 }
 

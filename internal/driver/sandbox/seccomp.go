@@ -166,15 +166,14 @@ func (f filter) buildFallocateRule() block {
 	const modeIndex, lengthIndex = 1, 3
 	allow, refuse := returnVerdict(unix.SECCOMP_RET_ALLOW), returnErrno(unix.EDQUOT)
 	var memoryRule block
-	if !f.hasCgroup && f.memoryBytes > 0 {
-		// No stop interrupts an allocation in memory, so it would take the host's before a check could kill the job.
+	if f.memoryBytes > 0 {
+		// No stop interrupts an allocation in memory, so without a cgroup it would take the host's before a check could kill the job.
 		memoryRule = branchIfAbove(lengthIndex, f.memoryBytes, f.interceptOr(allow))
 	}
 	return slices.Concat(
 		loadArgument(modeIndex), branchIf(bpf.JumpBitsSet, unix.FALLOC_FL_PUNCH_HOLE, allow),
 		branchIf(bpf.JumpEqual, unix.FALLOC_FL_KEEP_SIZE, returnErrno(0)), // It changes neither content nor size.
 		branchIf(bpf.JumpBitsSet, unix.FALLOC_FL_KEEP_SIZE, returnErrno(unix.EOPNOTSUPP)),
-		branchIfAbove(lengthIndex, max(f.storageBytes, f.memoryBytes), refuse),
 		branchIfAbove(lengthIndex, f.storageBytes, f.interceptOr(refuse)), // The file may be in memory.
 		memoryRule, allow)
 }

@@ -60,8 +60,8 @@ func TestFilterVerdicts(t *testing.T) {
 		{"reservation ioctl", unix.SYS_IOCTL, []uint64{3, 1<<32 | 0x4030582a}, failsWith(unix.EOPNOTSUPP)},
 		{"fallocate at the limit", unix.SYS_FALLOCATE, []uint64{3, 0, 0, storageBytes}, allowed},
 		{"fallocate with a larger low word", unix.SYS_FALLOCATE, []uint64{3, 0, 0, 4<<32 + 2000}, allowed},
-		{"fallocate over the limit", unix.SYS_FALLOCATE, []uint64{3, 0, 0, storageBytes + 1}, failsWith(unix.EDQUOT)},
-		{"fallocate with a smaller low word", unix.SYS_FALLOCATE, []uint64{3, 0, 0, 6 << 32}, failsWith(unix.EDQUOT)},
+		{"fallocate over the limit", unix.SYS_FALLOCATE, []uint64{3, 0, 0, storageBytes + 1}, unix.SECCOMP_RET_USER_NOTIF},
+		{"fallocate with a smaller low word", unix.SYS_FALLOCATE, []uint64{3, 0, 0, 6 << 32}, unix.SECCOMP_RET_USER_NOTIF},
 		{"hole", unix.SYS_FALLOCATE, []uint64{3, unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_KEEP_SIZE, 0, 6 << 32}, allowed},
 		{"preallocation", unix.SYS_FALLOCATE, []uint64{3, unix.FALLOC_FL_KEEP_SIZE, 0, 1}, failsWith(0)},
 		{"zeros past the end", unix.SYS_FALLOCATE, []uint64{3, unix.FALLOC_FL_ZERO_RANGE | unix.FALLOC_FL_KEEP_SIZE, 0, 1}, failsWith(unix.EOPNOTSUPP)},
@@ -80,6 +80,9 @@ func TestFilterWithoutListenerInterceptsNothing(t *testing.T) {
 		if verdict := evaluateFilter(t, filter{}, 0, number); verdict != expected {
 			t.Errorf("call %d: verdict = %#x, expected %#x", number, verdict, expected)
 		}
+	}
+	if verdict := evaluateFilter(t, filter{storageBytes: 1000}, 0, unix.SYS_FALLOCATE, 3, 0, 0, 1001); verdict != failsWith(unix.EDQUOT) {
+		t.Errorf("fallocate over the limit: verdict = %#x, expected EDQUOT", verdict)
 	}
 }
 

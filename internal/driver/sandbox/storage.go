@@ -24,14 +24,25 @@ const (
 	sectorBytes       = 512
 	// queuedFilesInode stands for the files whose descriptors wait in a socket's queue. No file has the number.
 	queuedFilesInode = 0
+	// The meter remembers the size of each file above maxSmallFileBytes.
+	maxSmallFileBytes = 64 << 10
+	// unknownWriteBytes exceeds any disk.
+	unknownWriteBytes = 1 << 60
 )
 
 // storageSum sums the storage of files. Holes do not count, nor does what a
 // file system allocates speculatively past the end of a file that grows.
-type storageSum struct{ dataBytes, overheadBytes, entryCount int64 }
+type storageSum struct {
+	dataBytes, overheadBytes, entryCount int64
+	// largeFileSizes, unless it is nil, gets the data bytes of each file above maxSmallFileBytes, by inode.
+	largeFileSizes map[uint64]int64
+}
 
-func (s *storageSum) addFile(sizeBytes, allocatedBytes, blockBytes int64) {
+func (s *storageSum) addFile(inode uint64, sizeBytes, allocatedBytes, blockBytes int64) {
 	dataBytes := min(sizeBytes, allocatedBytes)
+	if dataBytes > maxSmallFileBytes && s.largeFileSizes != nil {
+		s.largeFileSizes[inode] = dataBytes
+	}
 	s.dataBytes += dataBytes
 	s.overheadBytes += min(allocatedBytes-dataBytes, (blockBytes-sizeBytes%blockBytes)%blockBytes)
 }
@@ -50,7 +61,8 @@ func (s *storageSum) computeExemptBytes(freeBytes int64) int64 {
 //
 // An unlinked file is hidden if only a mapping or a socket's queue refers to it, since /proc
 // shows its size only to the host's root. It cannot grow then, so it gets the bytes that
-// neither were freed nor are visible when it is first found.
+// neither were freed nor are visible when it is first found. Other jobs' writes can conceal what
+// was freed, so a mapped file gets at most its last visible size, and what the job has written since.
 type storageMeter struct {
 	tree *processTree
 	// usedBytes is the result of the last measurement.
@@ -59,8 +71,9 @@ type storageMeter struct {
 	mutex       sync.Mutex
 	hiddenSizes map[uint64]int64
 	// These are from the end of the last measurement.
-	visibleBytes int64
-	counters     diskCounters
+	visibleBytes   int64
+	largeFileSizes map[uint64]int64
+	counters       diskCounters
 }
 
 // diskCounters are two upper bounds of a job's growth: other jobs change the first, and rewriting raises the second.
@@ -87,10 +100,15 @@ func (m *storageMeter) readDiskCounters() diskCounters {
 
 // computeGrowth bounds what the job has added between the readings of earlier and c.
 func (c diskCounters) computeGrowth(earlier diskCounters) int64 {
+	return min(earlier.freeBytes-c.freeBytes, c.computeWrites(earlier))
+}
+
+// computeWrites bounds what the job has written between the readings of earlier and c.
+func (c diskCounters) computeWrites(earlier diskCounters) int64 {
 	if c.hasHiddenWrites {
-		return earlier.freeBytes - c.freeBytes
+		return unknownWriteBytes
 	}
-	return min(earlier.freeBytes-c.freeBytes, c.writtenBytes-earlier.writtenBytes)
+	return c.writtenBytes - earlier.writtenBytes
 }
 
 // mayHaveExceeded reports whether the job has written enough since the last measurement to hold more than limitBytes.
@@ -111,7 +129,7 @@ func (m *storageMeter) measureBytes(exemptsOverhead bool) int64 {
 	defer m.mutex.Unlock()
 	processes := m.tree.listProcesses()
 	hiddenExtents, counters := measureUnlinkedMappings(processes, WorkingDirectory+"/"), m.readDiskCounters()
-	var sum storageSum
+	sum := storageSum{largeFileSizes: map[uint64]int64{}}
 	sockets := sum.addUnlinkedFiles(m.getDirectory(), processes, hiddenExtents)
 	sum.addTree(m.getDirectory(), hiddenExtents)
 	missingBytes := m.visibleBytes + counters.computeGrowth(m.counters) - sum.getTotal()
@@ -119,8 +137,8 @@ func (m *storageMeter) measureBytes(exemptsOverhead bool) int64 {
 	if (missingBytes > 0 || m.hiddenSizes[queuedFilesInode] > 0) && slices.ContainsFunc(sockets, hasQueuedFiles) {
 		hiddenExtents[queuedFilesInode] = 0
 	}
-	hiddenBytes := m.estimateHiddenFiles(hiddenExtents, missingBytes)
-	m.visibleBytes, m.counters = sum.getTotal(), m.readDiskCounters()
+	hiddenBytes := m.estimateHiddenFiles(hiddenExtents, missingBytes, counters.computeWrites(m.counters))
+	m.visibleBytes, m.largeFileSizes, m.counters = sum.getTotal(), sum.largeFileSizes, m.readDiskCounters()
 	usedBytes := sum.getTotal() + hiddenBytes
 	if exemptsOverhead {
 		usedBytes -= sum.computeExemptBytes(m.counters.freeBytes)
@@ -131,15 +149,19 @@ func (m *storageMeter) measureBytes(exemptsOverhead bool) int64 {
 
 // estimateHiddenFiles divides missingBytes among the newly hidden files, and returns the size of
 // all. A job can fill holes through a mapping, so each file counts as at least its mapped extent.
-func (m *storageMeter) estimateHiddenFiles(extents map[uint64]int64, missingBytes int64) (byteCount int64) {
-	sizes := map[uint64]int64{}
+func (m *storageMeter) estimateHiddenFiles(extents map[uint64]int64, missingBytes, writtenBytes int64) (byteCount int64) {
+	sizes, maxMappedBytes := map[uint64]int64{}, max(0, writtenBytes)
 	var newInodes []uint64
 	for inode := range extents {
 		size, isKnown := m.hiddenSizes[inode]
 		sizes[inode] = size
 		if !isKnown || inode == queuedFilesInode {
 			newInodes = append(newInodes, inode)
+			maxMappedBytes += max(maxSmallFileBytes, m.largeFileSizes[inode])
 		}
+	}
+	if _, isAnyQueued := extents[queuedFilesInode]; !isAnyQueued {
+		missingBytes = min(missingBytes, maxMappedBytes)
 	}
 	for _, inode := range newInodes {
 		sizes[inode] += missingBytes / int64(len(newInodes))
@@ -156,19 +178,29 @@ func hasQueuedFiles(socket *openFile) bool {
 	return sumFields(socket.directory+"/fdinfo/"+strconv.Itoa(socket.descriptor), "scm_fds") > 0
 }
 
-// addUnlinkedFiles adds the files that are open but have no name, and removes them from hiddenExtents. It returns the open sockets.
+// addUnlinkedFiles adds the files that are open or running but have no name, and removes them from hiddenExtents. It returns the open sockets.
 func (s *storageSum) addUnlinkedFiles(directory string, processes []process, hiddenExtents map[uint64]int64) (sockets []*openFile) {
 	var root unix.Statx_t
 	_ = unix.Statx(unix.AT_FDCWD, directory, 0, unix.STATX_MNT_ID, &root) // A failure matches no file.
+	addFile := func(status *unix.Statx_t) {
+		s.addFile(status.Ino, int64(status.Size), int64(status.Blocks)*sectorBytes, int64(status.Blksize))
+		delete(hiddenExtents, status.Ino)
+	}
 	for file := range iterateOpenFiles(processes) {
 		status := &file.status
 		switch {
 		// An engine has its own mounts.
 		case status.Nlink == 0 && (status.Mnt_id == root.Mnt_id || strings.HasPrefix(resolveEnginePath(file.getLink()), "/umbra/")):
-			s.addFile(int64(status.Size), int64(status.Blocks)*sectorBytes, int64(status.Blksize))
-			delete(hiddenExtents, status.Ino)
+			addFile(status)
 		case file.hasType(unix.S_IFSOCK):
 			sockets = append(sockets, file)
+		}
+	}
+	for index := 0; index < len(processes) && len(hiddenExtents) > 0; index++ {
+		var executable unix.Statx_t
+		err := unix.Statx(unix.AT_FDCWD, processes[index].findLiveDirectory()+"/exe", 0, unix.STATX_BASIC_STATS|unix.STATX_MNT_ID, &executable)
+		if _, isHidden := hiddenExtents[executable.Ino]; err == nil && isHidden && executable.Nlink == 0 && executable.Mnt_id == root.Mnt_id {
+			addFile(&executable)
 		}
 	}
 	return sockets
@@ -196,7 +228,7 @@ func (s *storageSum) addTree(directory string, hiddenExtents map[uint64]int64) {
 		if isXFS && allocatedBytes >= minPreallocatedBytes {
 			allocatedBytes = max(0, allocatedBytes-measurePreallocation(entry))
 		}
-		s.addFile(status.Size, allocatedBytes, int64(status.Blksize)) //nolint:unconvert // It is an int32 on arm64.
+		s.addFile(status.Ino, status.Size, allocatedBytes, int64(status.Blksize)) //nolint:unconvert // It is an int32 on arm64.
 		return nil
 	})
 }

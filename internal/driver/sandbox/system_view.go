@@ -37,7 +37,11 @@ func listCgroupFiles(spec Spec, isUnified bool) map[string]string {
 	if isUnified {
 		return map[string]string{"cgroup.controllers": "cpu memory pids", "cpu.max": quota + " " + period, "memory.max": memory, "memory.high": "max", "pids.max": threads}
 	}
-	return map[string]string{"cpu/cpu.cfs_quota_us": quota, "cpu/cpu.cfs_period_us": period, "memory/memory.limit_in_bytes": memory, "pids/pids.max": threads}
+	return map[string]string{
+		"cpu/cpu.cfs_quota_us": quota, "cpu/cpu.cfs_period_us": period, "pids/pids.max": threads,
+		// libuv ignores the limit unless it can read the soft one too.
+		"memory/memory.limit_in_bytes": memory, "memory/memory.soft_limit_in_bytes": memory,
+	}
 }
 
 // mountCgroups mounts the job's cgroups underneath those files, since a runtime finds them through /proc/self/mountinfo. group may be nil.
