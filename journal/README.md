@@ -776,3 +776,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A stage avoided the only free cell | [bug-stage-avoids-only-free-cell](bug-stage-avoids-only-free-cell.md) |
 | A shifted window repeated its decision's version | [bug-shifted-window-repeats-version](bug-shifted-window-repeats-version.md) |
 | Sweeps of the workloads with a restore | [restore-sweeps](restore-sweeps.md) |
+| The cell's work for a job was not charged to it | [bug-work-for-jobs-is-uncharged](bug-work-for-jobs-is-uncharged.md) |
+| The agent's overhead took power from the safety share | [bug-overhead-takes-safety-share](bug-overhead-takes-safety-share.md) |
+| A job that widened its affinity had no CPU limit | [bug-affinity-escapes-power-limit](bug-affinity-escapes-power-limit.md) |
+| Jobs ignored a cut while their supervisor was stopped | [bug-paused-supervisor-ignores-cut](bug-paused-supervisor-ignores-cut.md) |
+| A lock kept a pipe open | [bug-flock-on-pipe-hangs-job](bug-flock-on-pipe-hangs-job.md) |
+| Another job's writes counted as a job's state | [bug-other-writes-count-as-state](bug-other-writes-count-as-state.md) |
+| Three ways in which a job's memory limit went wrong | [bug-job-memory-settings](bug-job-memory-settings.md) |
+| Ordinary device files were refused, and a sharer ended a suspended job | [bug-device-files-and-sharers](bug-device-files-and-sharers.md) |
+| One large file dropped the other failure files | [bug-large-file-drops-failure-files](bug-large-file-drops-failure-files.md) |

@@ -28,12 +28,19 @@ type allowance struct {
 	ownEnergy, jobEnergy, updatedAt int64
 	// suspendedPower is the part of the overhead that suspended programs may draw.
 	suspendedPower atomic.Int64
+	// missingPower is the part of the overhead for which the sensed limits have no room above the safety share.
+	missingPower atomic.Int64
 	// load is CellDraw.agent.
 	load atomic.Pointer[umbrav1.ProgramLoad]
 }
 
 func (a *allowance) getOverheadPower() int64 {
-	return hardware.OverheadPowerMilliwatts - a.suspendedPower.Load()
+	return max(0, hardware.OverheadPowerMilliwatts-a.suspendedPower.Load()-a.missingPower.Load())
+}
+
+// getMaxSuspendedPower returns the most of the overhead that suspended programs may draw.
+func (a *allowance) getMaxSuspendedPower() int64 {
+	return min(suspendedMilliwatts, hardware.OverheadPowerMilliwatts-a.missingPower.Load())
 }
 
 // programGrant is the power of a program that is not suspended.

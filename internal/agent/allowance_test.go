@@ -1,11 +1,17 @@
 package agent
 
 import (
+	"errors"
 	"math/rand/v2"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/hardware"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
+	"github.com/kobalt-orbital/umbra/internal/base/cpulimit"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/driver"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -105,4 +111,55 @@ func TestSaveOfASuspendedProgramIsNotMeteredTwice(t *testing.T) {
 	if duringSave != 0 || meter.millicores != 100 {
 		t.Errorf("millicores = %d during the save and %d after it, expected 0 and 100", duringSave, meter.millicores)
 	}
+}
+
+// senseLimits applies a reading whose limits are the given milliwatts above a safety share that excludes the agent.
+func (f *fakeSensor) senseLimits(power, heat int64) {
+	const safetyShare = 200_000
+	f.cell.agent.sensor.applyReading(&umbrav1.CellReading{
+		Cell: testCellName, SafetyPowerMilliwatts: safetyShare, SafetyHeatMilliwatts: safetyShare,
+		PowerLimitMilliwatts: safetyShare + power, HeatLimitMilliwatts: safetyShare + heat,
+	})
+}
+
+func TestOverheadTakesNothingFromTheSafetyShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFakeSensor(t)
+		for _, test := range []struct{ power, heat, expectedMillicores int64 }{{2000, 3000, 266}, {750, 3000, 100}, {2000, 1750, 100}, {0, 3000, 0}, {-5000, 0, 0}} {
+			f.senseLimits(test.power, test.heat)
+			if millicores := f.cell.agent.allowedMillicores.Load(); millicores != test.expectedMillicores {
+				t.Errorf("%+v: allowedMillicores = %d", test, millicores)
+			}
+		}
+
+		time.Sleep(cpuWindow)
+		f.cell.agent.meterWindow(cpuWindow.Milliseconds(), cpuWindow/10)
+
+		if load := f.cell.allowance.load.Load(); load.GetMillicores() != 100 || load.GrantedMilliwatts > 1 {
+			t.Errorf("load = %v, expected 100 millicores without a grant", load)
+		}
+	})
+}
+
+func TestAgentDoesNoBulkWorkWithoutPower(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFakeSensor(t)
+		f.senseLimits(0, 0)
+		var usedTime time.Duration
+		limiter := cpulimit.NewLimiter(func() time.Duration { return usedTime })
+		limiter.SetRate(f.cell.agent.getPacedCoreCount)
+
+		for startedAt := time.Now(); time.Since(startedAt) < cpuWindow; usedTime += 2 * time.Millisecond {
+			limiter.Wait(1 << 20)
+		}
+
+		if usedTime > cpuWindow/100 {
+			t.Fatalf("usedTime = %v, expected at most the limiter's minimum of 2 MiB a second", usedTime)
+		}
+		var violation error
+		if usedTime > cpuWindow/1000 {
+			violation = errors.New("a save continues on a cell whose limit is its safety share")
+		}
+		require.ExpectedFailure(t, "agent-work-exceeds-overhead", violation)
+	})
 }

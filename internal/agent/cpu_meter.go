@@ -11,12 +11,17 @@ import (
 // pacedShare of the allowance leaves the rest for the limiter's bursts within one cpuWindow.
 const pacedShare = 0.75
 
+// getPacedCoreCount is positive, since a limiter without a rate keeps no debt.
+func (a *agent) getPacedCoreCount() float64 {
+	return pacedShare * float64(max(1, a.allowedMillicores.Load())) / 1000
+}
+
 // runCPUMeter holds the agent's bulk work to the cells' allowances, and tells the sensor what the agent draws.
 func (a *agent) runCPUMeter() {
 	if a.CPULimiter == nil {
 		return
 	}
-	a.CPULimiter.SetRate(func() float64 { return pacedShare * float64(a.allowedMillicores.Load()) / 1000 })
+	a.CPULimiter.SetRate(a.getPacedCoreCount)
 	// Closed cells no longer update their allowances, and a shutdown must still store the results of exited jobs.
 	defer a.CPULimiter.SetRate(func() float64 { return float64(runtime.NumCPU()) })
 	for startedAt, initialTime := a.getTime(), a.CPULimiter.MeasureUsedTime(); wait.Sleep(a.ctx, cpuWindow); {
@@ -36,8 +41,8 @@ func (a *agent) meterWindow(duration int64, usedTime time.Duration) {
 		c.applyInput(func(int64) {}) // It integrates the allowance up to now.
 		c.mutex.Lock()
 		coreEnergy := float64(c.getCorePower() * duration)
-		ownPowers[index] = c.allowance.ownEnergy / duration
-		ownCoreCount += float64(c.allowance.ownEnergy) / coreEnergy
+		ownPowers[index] = max(1, c.allowance.ownEnergy/duration) // Cells without any allowance share the excess too.
+		ownCoreCount += float64(ownPowers[index]*duration) / coreEnergy
 		unpaidCoreCount -= float64(c.allowance.jobEnergy) / coreEnergy
 		c.allowance.ownEnergy, c.allowance.jobEnergy = 0, 0
 		c.mutex.Unlock()

@@ -71,7 +71,7 @@ func (c *cell) grantPower(w *workspace, share float64) {
 		s.programs[c] = map[uint64]*programMeter{}
 	}
 	s.programs[c][w.taskID] = &programMeter{instance: instance, grantedMilliwatts: grantedMilliwatts, windowStart: usage}
-	if grantedMilliwatts == 0 && (devicePower > 0 || s.sumSuspendedPower(c) > suspendedMilliwatts) {
+	if grantedMilliwatts == 0 && (devicePower > 0 || s.sumSuspendedPower(c) > c.allowance.getMaxSuspendedPower()) {
 		instance.Halt()
 	}
 }
@@ -128,8 +128,8 @@ func (s *sensor) meterPrograms() {
 
 // listProgramLoads returns the loads of a cell's programs that use CPU time. The caller holds the mutex.
 func (s *sensor) listProgramLoads(c *cell) (loads []*umbrav1.ProgramLoad) {
-	c.allowance.suspendedPower.Store(min(suspendedMilliwatts, s.sumSuspendedPower(c)))
-	suspended := &umbrav1.ProgramLoad{GrantedMilliwatts: suspendedMilliwatts}
+	c.allowance.suspendedPower.Store(min(c.allowance.getMaxSuspendedPower(), s.sumSuspendedPower(c)))
+	suspended := &umbrav1.ProgramLoad{GrantedMilliwatts: c.allowance.getMaxSuspendedPower()}
 	for _, meter := range s.programs[c] {
 		if meter.grantedMilliwatts == 0 {
 			suspended.Millicores += meter.millicores

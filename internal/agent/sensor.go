@@ -212,9 +212,14 @@ func (s *sensor) applyReading(sensed *umbrav1.CellReading) {
 		c.isReadingUnavailable.Store(sensed.Unavailable)
 		c.isOverheadInSafetyShare.Store(sensed.SafetyShareIncludesAgent)
 		overheadPower, overheadHeat := c.getReservedOverhead()
+		power := subtractSafetyShare(sensed.PowerLimitMilliwatts, sensed.SafetyPowerMilliwatts) - overheadPower
+		heat := subtractSafetyShare(sensed.HeatLimitMilliwatts, sensed.SafetyHeatMilliwatts) - overheadHeat
+		// A reading that is unavailable has no limits, and its cell must still hand over its jobs.
+		if !sensed.Unavailable {
+			c.allowance.missingPower.Store(min(overheadPower, max(0, -power, -heat)))
+		}
 		c.setReading(core.Reading{
-			Power:    max(0, subtractSafetyShare(sensed.PowerLimitMilliwatts, sensed.SafetyPowerMilliwatts)-overheadPower),
-			Heat:     max(0, subtractSafetyShare(sensed.HeatLimitMilliwatts, sensed.SafetyHeatMilliwatts)-overheadHeat),
+			Power: max(0, power), Heat: max(0, heat),
 			LinkRate: cmp.Or(max(0, sensed.BackplaneBitsPerSecond/8), ledger.DefaultBackplaneRate), TransferHeat: sensed.TransferHeatMilliwatts, IsDegraded: sensed.Degraded,
 		})
 	}

@@ -5,6 +5,7 @@
 package cpulimit
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,12 +28,21 @@ const (
 )
 
 // Process is the limiter of this process. It has no limit until [Limiter.SetRate] is called.
-var Process = NewLimiter(readProcessClock)
+var Process = NewLimiter(func() time.Duration { return readClock(unix.CLOCK_PROCESS_CPUTIME_ID) })
 
-func readProcessClock() time.Duration {
+func readClock(clockID int32) time.Duration {
 	var used unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used) // fails only for an unknown clock
+	_ = unix.ClockGettime(clockID, &used) // fails only for an unknown clock
 	return time.Duration(used.Nano())
+}
+
+// MeasureWork calls work, and returns the CPU time that it took. work occupies a thread, so it must not block for long.
+func MeasureWork(work func()) time.Duration {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	startedAt := readClock(unix.CLOCK_THREAD_CPUTIME_ID)
+	work()
+	return readClock(unix.CLOCK_THREAD_CPUTIME_ID) - startedAt
 }
 
 // Limiter is a token bucket of CPU time. It is safe for concurrent use.
@@ -80,6 +90,14 @@ func (l *Limiter) MeasureUsedTime() time.Duration {
 	defer l.mutex.Unlock()
 	l.readClocks()
 	return l.usedTime
+}
+
+// Exempt deducts usedTime, which one of the clocks includes and another budget pays for.
+func (l *Limiter) Exempt(usedTime time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.usedTime -= usedTime
+	l.balance += usedTime
 }
 
 func (l *Limiter) readClocks() {

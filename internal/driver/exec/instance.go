@@ -35,6 +35,8 @@ const (
 type instance struct {
 	job     driver.Job
 	sandbox *sandbox.Sandbox
+	// account has the agent's work on the job's logs and requests.
+	account *sandbox.ServiceAccount
 	logs    []*logPipe
 	outputs *outputSet
 	gate    pauseGate
@@ -62,7 +64,7 @@ type instance struct {
 }
 
 func (d *Driver) startInstance(ctx context.Context, job driver.Job) (_ *instance, err error) {
-	i := &instance{job: job, finished: make(chan struct{})}
+	i := &instance{job: job, account: sandbox.NewServiceAccount(), finished: make(chan struct{})}
 	i.ctx, i.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	defer func() {
 		if err != nil {
@@ -76,6 +78,7 @@ func (d *Driver) startInstance(ctx context.Context, job driver.Job) (_ *instance
 		}
 	}
 	spec := d.buildSandboxSpec(job)
+	spec.ServiceAccount = i.account
 	var imageErr error
 	i.process, imageErr = d.prepareProcessMode(job, &spec)
 	if errors.Is(imageErr, errImageRejected) {
@@ -89,6 +92,7 @@ func (d *Driver) startInstance(ctx context.Context, job driver.Job) (_ *instance
 	if err != nil {
 		return nil, err
 	}
+	i.outputs.account = i.account
 	if err := os.RemoveAll(locateFailureDirectory(job)); err != nil {
 		return nil, err
 	}
@@ -101,7 +105,7 @@ func (d *Driver) startInstance(ctx context.Context, job driver.Job) (_ *instance
 		return nil, err
 	}
 	for _, stream := range []string{joblog.Stdout, joblog.Stderr} {
-		pipe, err := openLogPipe(logDirectory, stream, job.Task.Epoch)
+		pipe, err := openLogPipe(logDirectory, stream, job.Task.Epoch, i.account)
 		if err != nil {
 			return nil, err
 		}

@@ -24,6 +24,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/driver"
 	"github.com/kobalt-orbital/umbra/internal/driver/jobapi"
+	"github.com/kobalt-orbital/umbra/internal/driver/sandbox"
 )
 
 const (
@@ -51,6 +52,8 @@ type outputSet struct {
 	spoolDirectory string
 	quotaBytes     int64
 	spooledBytes   atomic.Int64
+	// account is nil without a sandbox.
+	account *sandbox.ServiceAccount
 	// isJobAlive is set if the job may yet use the files that stageDeclared finds.
 	isJobAlive bool
 	// skipsLargeFiles makes stageDeclared omit a file that exceeds the rest of the quota, and continue.
@@ -114,7 +117,7 @@ func (s *outputSet) stageOutput(ctx context.Context, name string, content io.Rea
 func (s *outputSet) copyContent(ctx context.Context, name string, destination io.Writer, content io.Reader) (output *umbrav1.Output, err error) {
 	output = &umbrav1.Output{Name: name}
 	defer func() { s.spooledBytes.Add(-output.SizeBytes) }()
-	output.Digest, err = computeDigest(io.TeeReader(content, &spoolWriter{ctx, s, output, destination}))
+	output.Digest, err = s.copyWithDigest(&spoolWriter{ctx, s, output, destination}, content)
 	return output, err
 }
 
@@ -225,9 +228,21 @@ func (w *spoolWriter) Write(data []byte) (int, error) {
 	return w.destination.Write(data)
 }
 
-func computeDigest(content io.Reader) (string, error) {
+// chargedWriter charges each write to account.
+type chargedWriter struct {
+	account     *sandbox.ServiceAccount
+	destination io.Writer
+}
+
+func (w chargedWriter) Write(data []byte) (byteCount int, err error) {
+	w.account.Wait(len(data))
+	w.account.Charge(func() { byteCount, err = w.destination.Write(data) })
+	return byteCount, err
+}
+
+func (s *outputSet) copyWithDigest(destination io.Writer, content io.Reader) (digest string, _ error) {
 	hasher := blake3.New(32, nil)
-	_, err := io.Copy(hasher, content)
+	_, err := io.Copy(chargedWriter{s.account, io.MultiWriter(destination, hasher)}, content)
 	return hex.EncodeToString(hasher.Sum(nil)), err
 }
 
@@ -238,7 +253,7 @@ func (s *outputSet) compareWithExisting(output *umbrav1.Output) error {
 	var digest string
 	if err == nil {
 		defer existing.Close()
-		digest, err = computeDigest(existing)
+		digest, err = s.copyWithDigest(io.Discard, existing)
 	}
 	switch {
 	case errors.Is(err, syscall.EISDIR), errors.Is(err, syscall.ENOTDIR):

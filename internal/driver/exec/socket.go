@@ -41,7 +41,10 @@ func (i *instance) serveSocket(spec *sandbox.Spec) (stop func(), err error) {
 	}
 	spec.ReadOnlyMounts[sandbox.SocketPath] = filepath.Join(i.job.ScratchDirectory, socketName)
 	ctx, cancel := context.WithCancel(i.ctx)
-	server := &http.Server{Handler: i, BaseContext: func(net.Listener) context.Context { return ctx }}
+	server := &http.Server{Handler: i, ConnContext: func(context.Context, net.Conn) context.Context {
+		i.account.Wait(0) // This delays the next accept.
+		return ctx
+	}}
 	go jobapi.Serve(server, listener)
 	return func() {
 		cancel()
@@ -72,6 +75,7 @@ func (i *instance) answerRequest(ctx context.Context, method, path string, body 
 	name, isOutput := strings.CutPrefix(path, jobapi.OutputPrefix)
 	isLocal := path == jobapi.LocalCheckpointPath
 	isCheckpoint := method == http.MethodPost && (isLocal || path == jobapi.CheckpointPath)
+	i.account.Wait(0)
 	var err error
 	switch {
 	case method == http.MethodGet && path == jobapi.EpochPath:

@@ -26,7 +26,7 @@ type connection struct {
 	mutex sync.Mutex
 	// socket is nil without a supervisor.
 	socket        *net.UnixConn
-	supervisor    *os.Process
+	supervisor    *supervisorProcess
 	lastSandboxID uint64
 	// leases holds the Spec.GetLeaseExpiry of each sandbox.
 	leases    map[uint64]func() time.Time
@@ -50,7 +50,7 @@ func convertSocket(file *os.File) (*net.UnixConn, error) {
 }
 
 // addSandbox passes the control socket and the standard files of a new sandbox to the supervisor.
-func (c *connection) addSandbox(files [sandboxFileCount]*os.File, getLeaseExpiry func() time.Time) (sandboxID uint64, err error) {
+func (c *connection) addSandbox(files [sandboxFileCount]*os.File, getLeaseExpiry func() time.Time) (sandboxID uint64, _ *supervisorProcess, err error) {
 	var descriptors []int
 	for _, file := range files {
 		descriptors = append(descriptors, int(file.Fd()))
@@ -72,11 +72,11 @@ func (c *connection) addSandbox(files [sandboxFileCount]*os.File, getLeaseExpiry
 		}
 	}
 	if err != nil {
-		return 0, err
+		return 0, nil, err
 	}
 	c.lastSandboxID++
 	c.leases[c.lastSandboxID] = getLeaseExpiry
-	return c.lastSandboxID, nil
+	return c.lastSandboxID, c.supervisor, nil
 }
 
 func (c *connection) removeSandbox(sandboxID uint64) {
@@ -109,8 +109,7 @@ func (c *connection) startSupervisor() error {
 		socket.Close()
 		return fmt.Errorf("create namespaces (are user namespaces enabled?): %w", err)
 	}
-	c.socket, c.supervisor, c.leases, c.idleSince = socket, command.Process, map[uint64]func() time.Time{}, time.Now()
-	go command.Wait() //nolint:errcheck // Each sandbox reports its own end.
+	c.socket, c.supervisor, c.leases, c.idleSince = socket, monitorSupervisor(command), map[uint64]func() time.Time{}, time.Now()
 	go func() {
 		for time.Sleep(leaseRenewalInterval); c.renewLeases(socket); {
 			time.Sleep(leaseRenewalInterval)
@@ -128,6 +127,9 @@ func (c *connection) renewLeases(socket *net.UnixConn) bool {
 	}
 	if c.socket != socket {
 		return false
+	}
+	if len(c.leases) > 0 {
+		c.supervisor.checkProgress()
 	}
 	renewals := make([]leaseRenewal, 0, len(c.leases))
 	for sandboxID, getLeaseExpiry := range c.leases {

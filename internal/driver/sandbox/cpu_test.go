@@ -1,12 +1,10 @@
 package sandbox
 
 import (
-	"fmt"
 	"runtime"
 	"testing"
 	"time"
 
-	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/driver/cgroup"
 )
 
@@ -71,9 +69,7 @@ func TestGrantOfEveryCoreOfTheAgentIsStillALimit(t *testing.T) {
 
 	rate := directive{Share: 1, CoreLimit: coreLimit}.computeRate()
 
-	var violation error
 	if rate == cgroup.NoCoreLimit || rate > coreLimit {
-		violation = fmt.Errorf("rate = %v cores, expected at most %v", rate, coreLimit)
+		t.Errorf("rate = %v cores, expected at most %v", rate, coreLimit)
 	}
-	require.ExpectedFailure(t, "affinity-escapes-power-limit", violation)
 }

@@ -22,6 +22,10 @@ const (
 	// Calls that wait for a hostFileLock are retried after lockRetryInterval, and take at most one part in lockRetryCostRatio of a core.
 	lockRetryInterval  = 20 * time.Millisecond
 	lockRetryCostRatio = 20
+	// deviceCheckInterval is for how long the supervisor may keep a locked device open after the job has closed it.
+	deviceCheckInterval = 500 * time.Millisecond
+	// A thread waits callPollTimeout for the next call, so that the job's account has the cost of frequent wakeups too.
+	callPollTimeout = 5 * time.Millisecond
 )
 
 // The kernel's struct seccomp_notif, seccomp_notif_resp and seccomp_notif_addfd.
@@ -47,9 +51,10 @@ type (
 )
 
 // interceptor answers the system calls that the filter passes to the supervisor.
-// All are rare, and none depends on memory of the job, which could change meanwhile.
+// None depends on memory of the job, which could change meanwhile.
 type interceptor struct {
 	*namespaces
+	account                   *ServiceAccount
 	listener                  int
 	ownerID                   int
 	memoryBytes, storageBytes int64
@@ -63,11 +68,14 @@ type interceptor struct {
 	locks            hostFileLocks
 	// lockWaiters are the flock calls that have no answer yet.
 	lockWaiters []notification
+	// retryAt is when retryLocks is due, or zero.
+	retryAt time.Time
 }
 
-func newInterceptor(n *namespaces, listener int, config setup) *interceptor {
+func newInterceptor(n *namespaces, listener int, config setup, account *ServiceAccount) *interceptor {
 	i := &interceptor{
-		namespaces: n, listener: listener, ownerID: config.OwnerID, memoryBytes: config.MemoryBytes, storageBytes: config.StorageBytes, locks: hostFileLocks{tree: n.tree},
+		namespaces: n, account: account, listener: listener, ownerID: config.OwnerID,
+		memoryBytes: config.MemoryBytes, storageBytes: config.StorageBytes, locks: hostFileLocks{tree: n.tree},
 	}
 	i.stateMountID, i.scratchDevice = i.statPath(WorkingDirectory).Mnt_id, getDevice(i.statPath(temporaryDirectory))
 	return i
@@ -81,45 +89,60 @@ func (i *interceptor) serveCalls(ctx context.Context) {
 	connection, _ := file.SyscallConn() // fails only for a nil file
 	defer i.locks.releaseLocks(func(hostFileLock) bool { return true })
 	for ctx.Err() == nil {
-		_ = connection.Control(func(uintptr) { _ = file.SetReadDeadline(i.retryLocks()) }) // Both fail only once file is closed.
-		hadRetries := i.hasRetries()
-		_ = connection.Read(func(uintptr) (isDone bool) {
-			i.answerPendingCalls(ctx)
-			return !hadRetries && i.hasRetries()
+		deadline := i.retryAt
+		isDone := func() bool { return ctx.Err() != nil || i.isRetryDue() || !i.retryAt.Equal(deadline) }
+		_ = file.SetReadDeadline(deadline) // These three fail only at the deadline, or once file is closed.
+		_ = connection.Read(func(uintptr) bool {
+			for hasCalls := true; hasCalls && !isDone(); {
+				i.account.Wait(0)
+				i.account.Charge(func() { hasCalls = i.answerNextCall() })
+			}
+			return isDone()
 		})
+		if i.isRetryDue() {
+			_ = connection.Control(func(uintptr) { i.account.Charge(i.retryLocks) })
+		}
 	}
 }
 
-func (i *interceptor) answerPendingCalls(ctx context.Context) {
-	for ctx.Err() == nil {
-		events := pollInput(uintptr(i.listener))
-		if events&(unix.POLLIN|unix.POLLERR) == 0 { // An interrupted poll gives POLLERR.
+// answerNextCall returns false if no call has arrived within callPollTimeout.
+func (i *interceptor) answerNextCall() bool {
+	events := pollInput(uintptr(i.listener), callPollTimeout)
+	// The receipt fails if the caller was interrupted.
+	var call notification
+	if events&unix.POLLIN != 0 && i.callListener(unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&call)) == nil {
+		i.answerCall(&call)
+	}
+	return events&(unix.POLLIN|unix.POLLERR) != 0 // An interrupted poll gives POLLERR.
+}
+
+func (i *interceptor) isRetryDue() bool { return !i.retryAt.IsZero() && !time.Now().Before(i.retryAt) }
+
+// scheduleRetry follows each change of the locks or their waiters.
+func (i *interceptor) scheduleRetry() {
+	delay := lockRetryInterval
+	if len(i.lockWaiters) == 0 {
+		if delay = deviceCheckInterval; !i.locks.hasDeviceLock() {
 			return
 		}
-		// The receipt fails if the caller was interrupted.
-		var call notification
-		if events&unix.POLLIN != 0 && i.callListener(unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&call)) == nil {
-			i.answerCall(&call)
-		}
+	}
+	if retryAt := time.Now().Add(delay); i.retryAt.IsZero() || retryAt.Before(i.retryAt) {
+		i.retryAt = retryAt
 	}
 }
 
-func (i *interceptor) hasRetries() bool { return len(i.lockWaiters) > 0 || i.locks.hasDeviceLock() }
-
-// retryLocks returns when to call it again, or the zero time unless hasRetries holds.
-func (i *interceptor) retryLocks() time.Time {
+func (i *interceptor) retryLocks() {
 	startedAt, waiters := time.Now(), i.lockWaiters
-	i.lockWaiters = nil
+	i.lockWaiters, i.retryAt = nil, time.Time{}
 	i.locks.releaseClosedDevices()
 	for _, call := range waiters {
 		if i.callListener(unix.SECCOMP_IOCTL_NOTIF_ID_VALID, unsafe.Pointer(&call.id)) == nil {
 			i.answerCall(&call)
 		}
 	}
-	if !i.hasRetries() {
-		return time.Time{}
+	if i.scheduleRetry(); !i.retryAt.IsZero() {
+		i.retryAt = i.retryAt.Add(lockRetryCostRatio * time.Since(startedAt))
 	}
-	return time.Now().Add(max(lockRetryInterval, lockRetryCostRatio*time.Since(startedAt)))
 }
 
 func (i *interceptor) callListener(request uintptr, argument unsafe.Pointer) error {
@@ -141,6 +164,7 @@ func (i *interceptor) answerCall(call *notification) {
 	case unix.SYS_FALLOCATE:
 		err = i.admitPreallocation(statDescriptor(int(call.threadID), call.arguments[0]), int64(call.arguments[3]))
 	case unix.SYS_FLOCK:
+		defer i.scheduleRetry()
 		var isEmulated bool
 		if isEmulated, err = i.lockHostFile(call); isEmulated {
 			response.flags = 0

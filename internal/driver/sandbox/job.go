@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kobalt-orbital/umbra/internal/base/cpulimit"
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/driver"
 	"github.com/kobalt-orbital/umbra/internal/driver/cgroup"
@@ -65,6 +66,8 @@ type job struct {
 	hasRun     wait.Signal
 	stops      *stopQueue
 	watchdog   *watchdog
+	// account has the supervisor's work on the job's system calls.
+	account *ServiceAccount
 
 	*namespaces
 	// group is nil for a job whose limits are polled.
@@ -101,7 +104,7 @@ func (s *supervisor) runJob(control *os.File, standardFiles [3]*os.File) {
 	defer control.Close()
 	decoder := json.NewDecoder(control)
 	j := &job{
-		supervisor: s, encoder: json.NewEncoder(control), createdAt: readMonotonicClock(), watchdog: newWatchdog(),
+		supervisor: s, encoder: json.NewEncoder(control), createdAt: readMonotonicClock(), watchdog: newWatchdog(), account: NewServiceAccount(),
 		directives: make(chan directive, 1), rechecks: make(chan recheck), exits: make(chan childExit), hasRun: wait.NewSignal(),
 	}
 	defer j.watchdog.timer.Stop()
@@ -189,14 +192,19 @@ func (j *job) receiveDirectives(decoder *json.Decoder) {
 
 func (j *job) sendEvent(e event) {
 	e.Share, e.CoreLimit, e.Signal = j.directive.Share, j.directive.CoreLimit, j.directive.Signal
-	e.IsEngineLaunched = j.engine != nil && j.engine.isRunning
+	e.IsEngineLaunched, e.SupervisorTime = j.engine != nil && j.engine.isRunning, cpulimit.Process.MeasureUsedTime()
 	if j.encoder.Encode(e) != nil {
 		j.cancel()
 	}
 }
 
+// getServiceTime returns the CPU time that the agent and the supervisor have charged to the job.
+func (j *job) getServiceTime() time.Duration {
+	return j.directive.ServiceTime + j.account.getUsedTime()
+}
+
 func (j *job) measureUsage() *driver.Usage {
-	cpuTime, now := j.throttle.measureCPUTime(), readMonotonicClock()
+	cpuTime, now := j.throttle.measureCPUTime()+j.getServiceTime(), readMonotonicClock()
 	elapsed := now - max(j.createdAt, j.reportedAt)
 	if rate := j.directive.computeRate(); rate > 0 && cpuTime-j.reportedCPUTime >= scaleDuration(elapsed, throttledShare*rate) {
 		j.throttledTime += elapsed
@@ -254,6 +262,8 @@ func (j *job) superviseJob() Exit {
 			}
 		case <-j.hasRun:
 			j.isReportDue = true
+		case <-j.account.hasGrown:
+			j.isReportDue = true
 		case <-j.watchdog.changed:
 		case <-timer.C:
 		}
@@ -276,6 +286,7 @@ func (j *job) acceptDirective(received directive) *Exit {
 		_ = sendStopSignal(j.commandPID, received.Signal) // fails only if the command has just exited
 	}
 	j.directive, j.isReportDue = received, true
+	j.account.setRate(received.computeRate())
 	return nil
 }
 
@@ -308,13 +319,18 @@ func (j *job) applyDirective() (time.Duration, *Exit) {
 			return delay, exit
 		}
 	}
-	mayRun, throttleDelay, err := j.throttle.applyRate(j.directive.computeRate())
+	mayRun, throttleDelay, err := j.throttle.applyRate(j.directive.computeRate(), j.getServiceTime())
 	if err != nil {
 		return 0, &Exit{Code: killedCode, Failure: fmt.Sprintf("set the CPU quota: %v", err), IsHostFault: true}
 	}
 	if !mayRun {
 		delay, exit := j.stopJob()
 		return min(delay, throttleDelay), exit
+	}
+	// An engine needs CPU time to answer, and its job may be in debt. The next call restores the quota.
+	if j.engine != nil && j.engine.isPaused {
+		j.throttle.beginStop()
+		throttleDelay = 0
 	}
 	j.stopper.thaw()
 	if j.commandPID == 0 {

@@ -76,7 +76,7 @@ func (j *job) launchCommand() (err error) {
 	if err != nil {
 		return fmt.Errorf("%w: take the listener of the system call filter: %w", driver.ErrHostFault, err)
 	}
-	j.interceptor = newInterceptor(j.namespaces, listener, j.setup)
+	j.interceptor = newInterceptor(j.namespaces, listener, j.setup, j.account)
 	go j.interceptor.serveCalls(j.ctx)
 	return nil
 }

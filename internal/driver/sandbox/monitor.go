@@ -3,11 +3,9 @@ package sandbox
 import (
 	"context"
 	"fmt"
-	"runtime"
 	"time"
 
-	"golang.org/x/sys/unix"
-
+	"github.com/kobalt-orbital/umbra/internal/base/cpulimit"
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
 )
 
@@ -73,11 +71,8 @@ func (j *job) monitorLimit(hasRun wait.Signal, check func() *Exit, waitForNextCh
 			return
 		}
 		previousPeakBytes, previousStateBytes := j.memory.peakBytes.Load(), j.storage.usedBytes.Load()
-		runtime.LockOSThread()
-		startedAt := readClock(unix.CLOCK_THREAD_CPUTIME_ID)
-		violation := check()
-		cost := readClock(unix.CLOCK_THREAD_CPUTIME_ID) - startedAt
-		runtime.UnlockOSThread()
+		var violation *Exit
+		cost := cpulimit.MeasureWork(func() { violation = check() })
 		if j.memory.peakBytes.Load() != previousPeakBytes || j.storage.usedBytes.Load() != previousStateBytes {
 			j.hasRun.Notify() // The job may be idle by now, and then would not be reported again.
 		}

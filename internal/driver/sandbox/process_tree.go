@@ -123,14 +123,14 @@ func (h processHandle) sendKill() {
 // awaitExit returns at once if h is not open. A process 1 exits only after every other process of its namespace.
 func (h processHandle) awaitExit() {
 	if connection, err := h.SyscallConn(); err == nil {
-		_ = connection.Read(func(descriptor uintptr) bool { return pollInput(descriptor) != 0 })
+		_ = connection.Read(func(descriptor uintptr) bool { return pollInput(descriptor, 0) != 0 })
 	}
 }
 
-// pollInput returns the events of a descriptor, without waiting.
-func pollInput(descriptor uintptr) int16 {
+// pollInput returns the events of a descriptor, or 0 after timeout.
+func pollInput(descriptor uintptr, timeout time.Duration) int16 {
 	for requests := []unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}; ; {
-		if _, err := unix.Poll(requests, 0); !errors.Is(err, unix.EINTR) {
+		if _, err := unix.Poll(requests, int(timeout.Milliseconds())); !errors.Is(err, unix.EINTR) {
 			return requests[0].Revents
 		}
 	}

@@ -91,6 +91,8 @@ type Spec struct {
 	// GetLeaseExpiry returns the time at which the supervisor suspends the job by itself:
 	// a caller that has stalled can neither enforce a limit nor stop a fenced job.
 	GetLeaseExpiry func() time.Time `json:"-"`
+	// ServiceAccount, if set, has the caller's work for the job.
+	ServiceAccount *ServiceAccount `json:"-"`
 }
 
 func (s Spec) getCoreCount() int { return cmp.Or(s.CoreCount, runtime.NumCPU()) }
@@ -165,6 +167,8 @@ type directive struct {
 	IsHalted bool
 	// CoreLimit, if positive, bounds the CPU time that the job uses in a second.
 	CoreLimit float64
+	// ServiceTime is the total of Spec.ServiceAccount, in whole batches.
+	ServiceTime time.Duration
 	// IsWatched has the usage reported every watchedUsageInterval, whether or not the job runs.
 	IsWatched bool
 	// Lease stops the job when it expires.
@@ -192,6 +196,8 @@ type event struct {
 	PauseNumber uint64        `json:",omitempty"`
 	Usage       *driver.Usage `json:",omitempty"`
 	Exit        *Exit         `json:",omitempty"`
+	// SupervisorTime is the supervisor's CPU time that no job is charged with.
+	SupervisorTime time.Duration
 	// IsIdle says that Usage holds until the next one, which follows within maxUsageAge once the job runs.
 	IsIdle bool `json:",omitempty"`
 	// HasCommandEnded announces Exit, which follows a last measurement of the state directory.

@@ -25,7 +25,7 @@ func connectFakeSupervisor(t *testing.T, leaseExpiry time.Time) (*Sandbox, *fake
 	control, remoteControl, err := createSocketPair(unix.SOCK_STREAM)
 	require.NoError(t, err)
 	s := newSandbox(Spec{GetLeaseExpiry: func() time.Time { return leaseExpiry }}, control)
-	go s.receiveEvents(json.NewDecoder(control))
+	go s.receiveEvents(json.NewDecoder(control), &supervisorProcess{})
 	go s.sendDirectives()
 	t.Cleanup(func() {
 		remoteControl.Close()

@@ -71,7 +71,7 @@ func (c *connection) startSandbox(ctx context.Context, spec Spec, stdout, stderr
 	if err != nil {
 		return nil, err
 	}
-	sandboxID, err := c.addSandbox([...]*os.File{remoteControl, stdin, stdout, stderr}, spec.GetLeaseExpiry)
+	sandboxID, supervisor, err := c.addSandbox([...]*os.File{remoteControl, stdin, stdout, stderr}, spec.GetLeaseExpiry)
 	remoteControl.Close()
 	if err != nil {
 		control.Close()
@@ -81,7 +81,7 @@ func (c *connection) startSandbox(ctx context.Context, spec Spec, stdout, stderr
 	decoder := json.NewDecoder(control)
 	err = s.awaitSetup(ctx, decoder, setup{Spec: spec, OwnerID: getOwnerID(), SandboxID: sandboxID})
 	go func() {
-		s.receiveEvents(decoder)
+		s.receiveEvents(decoder, supervisor)
 		c.removeSandbox(sandboxID)
 	}()
 	if err != nil {
@@ -93,6 +93,9 @@ func (c *connection) startSandbox(ctx context.Context, spec Spec, stdout, stderr
 }
 
 func newSandbox(spec Spec, control *os.File) *Sandbox {
+	if spec.ServiceAccount == nil {
+		spec.ServiceAccount = NewServiceAccount()
+	}
 	return &Sandbox{
 		spec: spec, control: control, directiveChanged: wait.NewSignal(),
 		commandEnded: make(chan struct{}), done: make(chan struct{}), measurement: event{Usage: &driver.Usage{}},
@@ -124,8 +127,9 @@ func (s *Sandbox) requestKill() {
 	}
 }
 
-func (s *Sandbox) receiveEvents(decoder *json.Decoder) {
+func (s *Sandbox) receiveEvents(decoder *json.Decoder, supervisor *supervisorProcess) {
 	defer close(s.done)
+	defer s.spec.ServiceAccount.isClosed.Store(true)
 	recordCommandEnd := sync.OnceFunc(func() { close(s.commandEnded) })
 	defer recordCommandEnd()
 	var exit *Exit
@@ -135,6 +139,7 @@ func (s *Sandbox) receiveEvents(decoder *json.Decoder) {
 			break
 		}
 		exit = received.Exit
+		supervisor.unchargedTime.Store(int64(received.SupervisorTime))
 		s.mutex.Lock()
 		if received.PauseNumber != 0 && received.PauseNumber == s.directive.PauseNumber {
 			close(s.paused)
@@ -175,13 +180,14 @@ func (s *Sandbox) sendDirectives() {
 	for encoder := json.NewEncoder(s.control); ; {
 		select {
 		case <-s.directiveChanged:
+		case <-s.spec.ServiceAccount.hasGrown:
 		case <-s.done:
 			return
 		}
 		s.mutex.Lock()
 		current := s.directive
 		s.mutex.Unlock()
-		current.Lease = readLease(s.spec.GetLeaseExpiry)
+		current.Lease, current.ServiceTime = readLease(s.spec.GetLeaseExpiry), s.spec.ServiceAccount.getUsedTime().Truncate(serviceBatch)
 		if encoder.Encode(current) != nil {
 			return
 		}
@@ -192,6 +198,7 @@ func (s *Sandbox) updateDirective(update func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	update()
+	s.spec.ServiceAccount.setRate(s.directive.computeRate())
 	s.directiveChanged.Notify()
 }
 

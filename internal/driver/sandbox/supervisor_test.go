@@ -2,9 +2,13 @@ package sandbox
 
 import (
 	"errors"
+	"os/exec"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
@@ -31,6 +35,38 @@ func TestJobDiesWithItsAgentOrItsSupervisor(t *testing.T) {
 				t.Errorf("exit = %+v, expected %+v", exit, lostExit)
 			}
 		})
+	}
+}
+
+func TestStoppedSupervisorIsContinued(t *testing.T) {
+	t.Parallel()
+	var own connection
+	p := startUntilReady(t, "print('ready'); time.sleep(600)", useConnection(&own))
+	t.Cleanup(func() { _ = own.supervisor.Signal(unix.SIGCONT) })
+	require.NoError(t, own.supervisor.Signal(unix.SIGSTOP))
+
+	p.SetShare(0)
+
+	p.waitForCommandState("t")
+}
+
+func TestSupervisorThatStaysStoppedIsKilledWithItsJobs(t *testing.T) {
+	t.Parallel()
+	var own connection
+	p := startUntilReady(t, "print('ready'); time.sleep(600)", useConnection(&own))
+	// No SIGCONT ends the stop of a debugger.
+	debugger := exec.CommandContext(t.Context(), pythonPath, "-c", prelude+`
+import signal, sys
+os.kill(int(sys.argv[1]), signal.SIGSTOP)
+for thread in map(int, os.listdir(f"/proc/{sys.argv[1]}/task")): libc.ptrace(0x4206, thread, 0, 0), libc.ptrace(0x4207, thread, 0, 0) # PTRACE_SEIZE, PTRACE_INTERRUPT
+while True: os.waitpid(-1, 0x40000000) # __WALL`, strconv.Itoa(own.supervisor.Pid))
+	require.NoError(t, debugger.Start())
+	go debugger.Wait() //nolint:errcheck // It fails once it has no tracee.
+
+	require.WaitUntil(t, "the job has ended", p.HasFailed)
+
+	if exit := p.Wait(); exit != lostExit {
+		t.Errorf("exit = %+v, expected %+v", exit, lostExit)
 	}
 }
 

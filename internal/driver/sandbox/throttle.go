@@ -1,11 +1,15 @@
 package sandbox
 
 import (
+	"math"
 	"runtime"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/kobalt-orbital/umbra/internal/driver/cgroup"
+	"github.com/kobalt-orbital/umbra/internal/driver/gvisor"
 )
 
 const (
@@ -20,20 +24,34 @@ const (
 	quotaRemovalDelay = 5 * time.Millisecond
 	// quotaSlack is what a job may use beyond its quota because the kernel checks that only at its timer's ticks.
 	quotaSlack = 20 * time.Millisecond
+	// maxCPUCount is the most that Linux supports.
+	maxCPUCount = 8192
 )
 
 // computeRate returns the cores that the job may use on average, or cgroup.NoCoreLimit.
 func (d directive) computeRate() float64 {
-	coreCount := float64(runtime.NumCPU())
-	rate := d.Share * coreCount
-	if d.CoreLimit > 0 && d.CoreLimit < coreCount {
+	rate := math.Inf(1)
+	if d.Share < 1 {
+		rate = d.Share * float64(runtime.NumCPU())
+	}
+	if d.CoreLimit > 0 && d.CoreLimit <= float64(countHostCPUs()) {
 		rate = min(rate, sustainedCoreShare*d.CoreLimit)
 	}
-	if rate >= coreCount {
+	if math.IsInf(rate, 1) {
 		return cgroup.NoCoreLimit
 	}
 	return rate
 }
+
+// countHostCPUs bounds the CPUs that a job can use. runtime.NumCPU counts only this process's affinity mask, which a job can widen.
+var countHostCPUs = sync.OnceValue(func() int {
+	ranges := strings.TrimSpace(readText(gvisor.CPUDirectory + "/present"))
+	lastCPU, err := strconv.Atoi(ranges[strings.LastIndexAny(ranges, "-,")+1:])
+	if err != nil {
+		return maxCPUCount
+	}
+	return max(lastCPU+1, runtime.NumCPU())
+})
 
 // throttle meters a job's CPU time, and holds it to a rate.
 type throttle interface {
@@ -41,8 +59,9 @@ type throttle interface {
 	attachCommand(processID int)
 	// measureCPUTime returns the total of all the processes that the job has had.
 	measureCPUTime() time.Duration
-	// applyRate takes a result of computeRate. It reports whether the job may run, and when to call it again if the job stays idle.
-	applyRate(rate float64) (mayRun bool, delay time.Duration, err error)
+	// applyRate takes a result of computeRate, and the total that other processes have spent on the job.
+	// It reports whether the job may run, and when to call it again if the job stays idle.
+	applyRate(rate float64, serviceTime time.Duration) (mayRun bool, delay time.Duration, err error)
 	// beginStop precedes each attempt to stop the job. The next applyRate ends the stop.
 	beginStop()
 	close()
@@ -51,7 +70,7 @@ type throttle interface {
 // quotaThrottle leaves both to the kernel, and never asks for a stop.
 type quotaThrottle struct {
 	group *cgroup.Group
-	// budget takes back what a job gains from frequent pauses or changes of its rate, each of which renews its quota.
+	// budget takes back the service time, and what a job gains from frequent pauses or changes of its rate, each of which renews its quota.
 	budget cpuBudget
 
 	mutex sync.Mutex
@@ -63,14 +82,14 @@ func (*quotaThrottle) attachCommand(int) {}
 
 func (t *quotaThrottle) measureCPUTime() time.Duration { return t.group.ReadCPUTime() }
 
-func (t *quotaThrottle) applyRate(rate float64) (mayRun bool, delay time.Duration, err error) {
+func (t *quotaThrottle) applyRate(rate float64, serviceTime time.Duration) (mayRun bool, delay time.Duration, err error) {
 	t.close()
 	delay = noTimeout
 	if rate == cgroup.NoCoreLimit {
 		t.budget = cpuBudget{}
 	} else if rate > 0 {
 		t.budget.slack = scaleDuration(throttlePeriod, rate) + quotaSlack
-		if t.budget.recordUsage(readMonotonicClock(), t.measureCPUTime(), rate); t.budget.isExhausted {
+		if t.budget.recordUsage(readMonotonicClock(), t.measureCPUTime()+serviceTime, rate); t.budget.isExhausted {
 			rate, delay = 0, t.budget.computeDelay(0)
 		}
 	}
@@ -118,7 +137,7 @@ func (t *stopThrottle) measureCPUTime() time.Duration {
 	return t.meter.total
 }
 
-func (t *stopThrottle) applyRate(rate float64) (mayRun bool, delay time.Duration, _ error) {
+func (t *stopThrottle) applyRate(rate float64, serviceTime time.Duration) (mayRun bool, delay time.Duration, _ error) {
 	if rate == cgroup.NoCoreLimit {
 		t.budget = cpuBudget{}
 		return true, noTimeout, nil
@@ -129,11 +148,11 @@ func (t *stopThrottle) applyRate(rate float64) (mayRun bool, delay time.Duration
 		t.budget.recordUsage(idleUntil, t.budget.usedTime, t.budget.rate)
 	}
 	threadCount, previousTime := t.meter.measure(), t.budget.usedTime
-	t.budget.recordUsage(startedAt, t.meter.total, rate)
-	if t.isAwaitingActivity = t.budget.isIdle && t.meter.total == previousTime; t.isAwaitingActivity {
+	t.budget.recordUsage(startedAt, t.meter.total+serviceTime, rate)
+	if t.isAwaitingActivity = t.budget.isIdle && t.budget.usedTime == previousTime; t.isAwaitingActivity {
 		return true, noTimeout, nil
 	}
-	delay = t.budget.computeDelay(min(threadCount, runtime.NumCPU()))
+	delay = t.budget.computeDelay(min(threadCount, countHostCPUs()))
 	return !t.budget.isExhausted, max(delay, cpuCheckCostRatio*(readMonotonicClock()-startedAt)), nil
 }
 
