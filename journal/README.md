@@ -739,6 +739,16 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | The simulator stopped accepting connections, and the runner failed on a wiped cell | [bug-link-emulator-stops-accepting](bug-link-emulator-stops-accepting.md) |
 | The record of an earlier attempt kept a job from resuming after a reset | [bug-obsolete-exit-record](bug-obsolete-exit-record.md) |
 | Telemetry without a backplane rate stopped all transfers | [bug-omitted-backplane-rate](bug-omitted-backplane-rate.md) |
+| One task that waited for a device kept all others off idle cells | [bug-device-waiter-idles-cells](bug-device-waiter-idles-cells.md) |
+| Tasks that lacked heat hid those behind them | [bug-heat-waiters-block-queue](bug-heat-waiters-block-queue.md) |
+| Waiters with distinct lists of platforms slowed a whole shard | [bug-distinct-constraints-stall-shard](bug-distinct-constraints-stall-shard.md) |
+| A waiter for the device quota stopped its tenant's tasks without devices | [bug-device-quota-blocks-other-tasks](bug-device-quota-blocks-other-tasks.md) |
+| Freed quota started nothing behind a waiter beyond the fair share | [bug-freed-quota-stays-unused](bug-freed-quota-stays-unused.md) |
+| One critical job on the only GPU made all critical tasks standard | [bug-device-job-demotes-critical-tasks](bug-device-job-demotes-critical-tasks.md) |
+| A fraction of a device took another tenant's reserved window | [bug-device-fraction-takes-window](bug-device-fraction-takes-window.md) |
+| A task went to a shard whose cells were all too small | [bug-routing-ignores-cell-size](bug-routing-ignores-cell-size.md) |
+| Failures in a wide pipeline starved every later pipeline's stages | [bug-tolerant-fan-in-starves-pipelines](bug-tolerant-fan-in-starves-pipelines.md) |
+| A later deadline kept a shortened plan | [bug-extended-deadline-keeps-short-plan](bug-extended-deadline-keeps-short-plan.md) |
 | A lowered quota made the leader commit one deferral without end | [bug-quota-repeats-decision](bug-quota-repeats-decision.md) |
 | On a distant link, one refused entry blocked every publication | [bug-refused-entry-blocks-distant-adapter](bug-refused-entry-blocks-distant-adapter.md) |
 | A repeated ingest kept the damaged file | [bug-repeated-ingest-keeps-damage](bug-repeated-ingest-keeps-damage.md) |

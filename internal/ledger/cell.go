@@ -47,7 +47,7 @@ type Cell struct {
 	evictedCount, endedCount int
 	// collectingCount counts the tasks for which IsCollecting holds.
 	collectingCount int
-	// deviceTaskIDs holds the started tasks that request devices.
+	// deviceTaskIDs holds the tasks that request devices.
 	deviceTaskIDs IDSet
 	// storageTaskIDs holds the tasks that list the cell in StorageCells.
 	storageTaskIDs IDSet
@@ -243,6 +243,11 @@ func (c *Cell) replaceTask(old, task *ledgerpb.Task, isPrepared bool) {
 // countTotals adds task to the cell's totals, multiplied by sign, which is 1 or -1.
 func (c *Cell) countTotals(task *ledgerpb.Task, sign int64) {
 	c.changeCount++
+	if task.Spec.Resources != nil && sign > 0 {
+		c.deviceTaskIDs.Add(task.Id)
+	} else if task.Spec.Resources != nil {
+		c.deviceTaskIDs.Remove(task.Id)
+	}
 	if task.Status != ledgerpb.Status_STATUS_STARTED {
 		return
 	}
@@ -255,11 +260,6 @@ func (c *Cell) countTotals(task *ledgerpb.Task, sign int64) {
 	}
 	if IsCollecting(task) {
 		c.collectingCount += int(sign)
-	}
-	if task.Spec.Resources != nil && sign > 0 {
-		c.deviceTaskIDs.Add(task.Id)
-	} else if task.Spec.Resources != nil {
-		c.deviceTaskIDs.Remove(task.Id)
 	}
 	if HasJobExited(task) {
 		c.endedCount += int(sign)

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"iter"
 	"math/bits"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -53,13 +54,18 @@ type deviceUse struct {
 	thousandths int64
 }
 
+// DeviceTasks yields, in order of id, the instances and the advance reservations of the cell that request devices.
+func (c *Cell) DeviceTasks() iter.Seq[*ledgerpb.Task] {
+	return readRecords(c.deviceTaskIDs, c.state.Task)
+}
+
 // NewDeviceTable returns the use of the cell's devices by those of its tasks for which isCounted holds.
 func NewDeviceTable(cell *Cell, isCounted func(*ledgerpb.Task) bool) DeviceTable {
 	table := make(DeviceTable, cell.Record.Agent.GetDevices().GetCount())
 	if cell.ReservedDevices == 0 {
 		return table
 	}
-	for task := range readRecords(cell.deviceTaskIDs, cell.state.Task) {
+	for task := range cell.DeviceTasks() {
 		if mask := GetDeviceMask(task, cell.Name); mask != 0 && isCounted(task) {
 			table.AddTask(task, mask)
 		}

@@ -13,6 +13,8 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
+	"github.com/kobalt-orbital/umbra/internal/planner/profiles"
 	"github.com/kobalt-orbital/umbra/internal/planner/replication"
 )
 
@@ -119,18 +121,30 @@ func (p *Planner) amendLiveTask(now int64, old *ledgerpb.Task, command *ledgerpb
 	case ledger.IsStarted(task):
 		if task.Lease != nil {
 			p.amendLease(now, task)
+		} else if whole := p.planDeclaration(now, task); whole != nil && task.Phase == ledger.PhaseActive && task.Eviction == nil && task.Dispatch == nil && lifecycle.IsConnected(p.state, task.Cell) {
+			if victims, isContinued := p.continueTask(now, whole, preemption.LevelDelay); isContinued {
+				task, displaced = whole, victims
+			}
 		}
 		if task.Decision == old.Decision {
 			restateDecision(now, task)
 		}
 	case ledger.HasAdvanceReservation(task):
 		var hasWindow bool
+		if whole := p.planDeclaration(now, task); whole != nil {
+			if displaced, hasWindow = p.exchangeWindow(now, whole, Never); hasWindow {
+				task = whole
+				break
+			}
+		}
 		if displaced, hasWindow = p.reviewWindow(now, old, task); !hasWindow {
 			return refuseAmendment(task, "it could not finish by deadline=%s in any window that is available", formatTime(task.Spec.Deadline))
 		}
 	case task.StartedAt != 0:
+		task = cmp.Or(p.planDeclaration(now, task), task)
 		lifecycle.DeferOrReject(now, task, taskUpdated)
 	default:
+		task = cmp.Or(p.planDeclaration(now, task), task)
 		displaced = p.admitTask(now, task, p.getTenant(task.Tenant))
 	}
 	if ledger.IsFinished(task) {
@@ -139,6 +153,24 @@ func (p *Planner) amendLiveTask(now int64, old *ledgerpb.Task, command *ledgerpb
 	transaction := p.committer.NewTransaction(now, append(displaced, task)...)
 	addSettings(transaction)
 	return p.committer.CommitResult(transaction, &ledgerpb.Result{Task: task})
+}
+
+// planDeclaration returns a copy of task, a new record with a shortened plan, that is planned for its
+// declared duration. It returns nil for any other task, and if its deadline or its energy quota does not allow that.
+func (p *Planner) planDeclaration(now int64, task *ledgerpb.Task) *ledgerpb.Task {
+	whole := profiles.PlanDeclaration(now, task)
+	if whole == nil {
+		return nil
+	}
+	_, isExceeded := p.checkQuotaSize(whole)
+	if ledger.HoldsQuota(task) { // Its next reservation is not checked again.
+		addedWork := ledger.GetQuotaDemand(whole).ExcessOver(ledger.GetReservedQuota(task))[ledger.QuotaWork]
+		isExceeded = addedWork > max(0, p.getTenant(task.Tenant).quota.GetFree(task.Spec.Priority)[ledger.QuotaWork])
+	}
+	if isExceeded {
+		return nil
+	}
+	return whole
 }
 
 // classifyAmendedTask returns the rank of task, which replaces old with another priority.
@@ -210,6 +242,7 @@ func (p *Planner) requeueTask(now int64, command *ledgerpb.AmendCommand) *ledger
 	if refusal := cmp.Or(p.checkLiveTasks(owner), resizeTask(task, command.Size), p.amendSpec(now, task, command)); refusal != nil {
 		return refusal
 	}
+	task = cmp.Or(p.planDeclaration(now, task), task)
 	displaced, refusal := p.readmitTask(now, task, owner)
 	switch {
 	case refusal != nil:

@@ -42,7 +42,8 @@ type backlog struct {
 type waiter struct {
 	// The job draws between minPower and power, with heat in proportion, and must do work by end.
 	minPower, minHeat, power, heat, work, end int64
-	memoryBytes                               int64
+	// A new instance needs at least these to be vacant on its cell.
+	memoryBytes, storageBytes, devices int64
 	// reservedCell is the cell of an advance reservation, or nil.
 	reservedCell *cellEntry
 	tier         tier
@@ -59,7 +60,11 @@ type waiter struct {
 	isAboveQuota bool
 	// isRetryOptional holds for an ordinary task that any cell with free load can pull.
 	isRetryOptional bool
-	minRun          int16
+	// isConstrained holds if its entries are in constrained pools.
+	isConstrained bool
+	// priority is the result of getQuotaPriority.
+	priority int8
+	minRun   int16
 	// firstEntry is the storage of entries for a waiter in one pool.
 	firstEntry [1]poolEntry
 	entries    []poolEntry
@@ -116,7 +121,10 @@ func (p *Planner) newWaiter(task *ledgerpb.Task, owner *tenant) *waiter {
 		id: task.Id, owner: owner, tier: tierUnqueued, rank: computeRank(task), request: computeRequest(task), memoryBytes: spec.MemoryBytes,
 		minPower: minLoad.Power, minHeat: minLoad.Heat, power: spec.Power, heat: spec.Heat, work: computeWaitingWork(task), end: spec.Deadline,
 		sizeClass: int8(estimates.GetSizeClass(minLoad.Power)), isSelected: !task.Decision.WindowUnlikely, minRun: int16(computeMinRun(spec)), isLarge: p.fleet.isLarge(spec),
-		isStarted: ledger.IsStarted(task),
+		isStarted: ledger.IsStarted(task), devices: spec.Resources.GetThousandths(), priority: int8(getQuotaPriority(task)),
+	}
+	if task.Epoch == 0 { // No cell has its object yet.
+		w.storageBytes = ledger.ComputeReservedBytes(spec)
 	}
 	if task.StartedAt == 0 {
 		w.work += spec.Power * lifecycle.GetPaddingTime(task)

@@ -199,5 +199,5 @@ func TestWaitersForHeatHoldBackNoTaskThatFits(t *testing.T) {
 	s.cancel("blocker")
 	s.advance(second)
 
-	require.ExpectedFailure(t, "heat-waiters-block-queue", checkEqual("power of the tasks that fit", s.sumPower("cool"), 600))
+	require.NoError(t, checkEqual("power of the tasks that fit", s.sumPower("cool"), 600))
 }

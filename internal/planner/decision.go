@@ -53,6 +53,10 @@ func (p *Planner) findBlockingCause(now int64, task *ledgerpb.Task, cell *cellEn
 	if cause, isBlocked := p.replicas.CheckLinks(now, task, cell.Cell); isBlocked {
 		return cause
 	}
+	if p.fleet.isHeldFromReservation(now, task, cell) {
+		cause, _ := lifecycle.ToCause(lifecycle.GetLoad(spec).FindShortfall(cell.Timeline.At(now).Free().Minus(p.fleet.findHeldLoad(now, cell))))
+		return cause.OrElse(lifecycle.NewCause(umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_POWER, umbrav1.Resource_RESOURCE_POWER, spec.Power, 0))
+	}
 	if p.fleet.isHeldFromTask(now, task, cell, false) {
 		return lifecycle.NewCause(umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_POWER, umbrav1.Resource_RESOURCE_POWER, spec.Power, 0)
 	}

@@ -13,15 +13,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
-// findDeviceShortfall returns what a new instance of task would lack of the cell's particular devices, if it had occupation there.
-func findDeviceShortfall(now int64, task *ledgerpb.Task, cell *ledger.Cell, occupation timeline.Grant) timeline.Shortfall {
-	requested := timeline.NewLoad(timeline.Devices, occupation.Load.Get(timeline.Devices))
-	table := ledger.NewDeviceTable(cell, func(other *ledgerpb.Task) bool {
-		return other.Id != task.Id && lifecycle.KeepsDevices(now, other, cell.Name, occupation.Start)
-	})
-	return requested.FindShortfall(timeline.NewLoad(timeline.Devices, table.GetAvailable(task.Tenant)))
-}
-
 // assignDevices gives a device mask to each instance and move that the transaction begins.
 // It takes the device of a lease only if no other fits; the reconciliation of the cell then evicts that lease.
 func (p *Planner) assignDevices(transaction *ledgerpb.Transaction) {
@@ -70,17 +61,42 @@ func predictDeviceTable(cell *ledger.Cell, transaction *ledgerpb.Transaction, in
 	return table
 }
 
-// isHeldForDevices reports whether standard tasks wait for devices that are vacant on the cell. They cannot borrow, and have few other
-// cells, so the reservations that become free are theirs. Other tasks start on what they lend. A gap is not held, since it starts none of them.
-func (f *fleet) isHeldForDevices(cell *cellEntry) bool {
-	return !cell.gapFill.isLending && cell.gapFill.position == 0 && slices.ContainsFunc(f.constrainedPools, func(p *constrainedPool) bool {
-		return p.constraints.Resources != nil && p.queues.standardCount > 0 && p.hasWaitersFor(cell)
-	})
+// findHeldLoad returns the power and the heat of the first standard task that waits without a window, and lacks nothing else on the cell, among
+// those that need devices. They cannot borrow, and have few other cells, so the reservations that become free are theirs.
+// Other tasks start on the rest, and on what they lend. A gap is not held, since it starts none of them.
+func (f *fleet) findHeldLoad(now int64, cell *cellEntry) timeline.Load {
+	if len(f.constrainedPools) == 0 || cell.gapFill.isLending || cell.gapFill.position != 0 {
+		return timeline.Load{}
+	}
+	var devices ledger.DeviceTable
+	for _, constrained := range cell.group.pools {
+		if constrained.minDevices == 0 || constrained.queues.standardCount == 0 || !constrained.hasWaitersFor(cell) {
+			continue
+		}
+		if devices == nil {
+			devices = lifecycle.PredictDeviceUse(now, cell.Cell, now, nil)
+		}
+		room := cell.Timeline.GetLimit(now)
+		room = timeline.Load{Power: room.Power, Heat: room.Heat}.Plus(cell.GetAdmissibleFootprint())
+		for w := range constrained.queues.listFirstWaiters(2 * int(tierBatch)) {
+			needed := timeline.NewFootprintLoad(w.memoryBytes, w.storageBytes, 1, 0).Plus(timeline.Load{Power: w.minPower, Heat: w.minHeat})
+			if w.reservedCell == nil && needed.FitsIn(room) && w.devices <= devices.GetAvailable(w.owner.name) {
+				return timeline.Load{Power: w.power, Heat: w.heat}
+			}
+		}
+	}
+	return timeline.Load{}
 }
 
-// isHeldFromReservation reports whether isHeldForDevices keeps the task from a reservation on the cell.
-func (f *fleet) isHeldFromReservation(task *ledgerpb.Task, cell *cellEntry) bool {
-	return task.Spec.Resources == nil && task.Spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL && task.Cell != cell.name && f.isHeldForDevices(cell)
+// takesHeldLoad reports whether a job with spec that began now would leave less than findHeldLoad free.
+func (f *fleet) takesHeldLoad(now int64, spec *ledgerpb.Spec, cell *cellEntry) bool {
+	held := f.findHeldLoad(now, cell)
+	return held.Power > 0 && !held.Plus(lifecycle.GetLoad(spec)).FitsIn(cell.Timeline.At(now).Free())
+}
+
+// isHeldFromReservation reports whether findHeldLoad keeps the task from a reservation on the cell.
+func (f *fleet) isHeldFromReservation(now int64, task *ledgerpb.Task, cell *cellEntry) bool {
+	return task.Spec.Resources == nil && task.Spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL && task.Cell != cell.name && f.takesHeldLoad(now, task.Spec, cell)
 }
 
 // findDevicePowerShortfall returns the power that the devices of spec draw on the cells that it may use, if each of those needs more than spec declares.

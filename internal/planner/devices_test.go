@@ -181,7 +181,7 @@ func TestDeviceQuotaHoldsBackNoTaskWithoutADevice(t *testing.T) {
 
 	s.submit("a/plain", 50, minute, hour, asBatch)
 
-	require.ExpectedFailure(t, "device-quota-blocks-other-tasks", s.checkStatus("a/plain", pb.Status_STATUS_STARTED))
+	require.NoError(t, s.checkStatus("a/plain", pb.Status_STATUS_STARTED))
 }
 
 func TestFractionOfADeviceTakesNoWindowOfAnotherTenant(t *testing.T) {
@@ -193,7 +193,7 @@ func TestFractionOfADeviceTakesNoWindowOfAnotherTenant(t *testing.T) {
 	s.submit("b/later", 100, 10*minute, 24*hour, withDevices(500), asBatch)
 	s.advance(40 * second)
 
-	require.ExpectedFailure(t, "device-fraction-takes-window", s.checkStatus("a/booked", pb.Status_STATUS_SUCCEEDED))
+	require.NoError(t, s.checkStatus("a/booked", pb.Status_STATUS_SUCCEEDED))
 }
 
 func TestWaiterForASharedDeviceHoldsNoPower(t *testing.T) {
@@ -206,7 +206,7 @@ func TestWaiterForASharedDeviceHoldsNoPower(t *testing.T) {
 	s.submit("a/plain", 50, 2*second, hour)
 	s.advance(40 * second)
 
-	require.ExpectedFailure(t, "device-waiter-idles-cells", s.checkStatus("a/plain", pb.Status_STATUS_SUCCEEDED))
+	require.NoError(t, s.checkStatus("a/plain", pb.Status_STATUS_SUCCEEDED))
 }
 
 func TestTaskBehindAWaiterForADeviceGetsATrueReason(t *testing.T) {
@@ -222,7 +222,7 @@ func TestTaskBehindAWaiterForADeviceGetsATrueReason(t *testing.T) {
 	if decision.Outcome == deferred && decision.Reason == umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET {
 		violation = fmt.Errorf("decision = %v, expected a start or the cause of the wait", decision)
 	}
-	require.ExpectedFailure(t, "deferral-has-false-reason", violation)
+	require.NoError(t, violation)
 }
 
 func TestCriticalJobWithADeviceDemotesNoTaskWithoutOne(t *testing.T) {
@@ -236,7 +236,7 @@ func TestCriticalJobWithADeviceDemotesNoTaskWithoutOne(t *testing.T) {
 	s.submit("c/alert", 500, 5*second, 20*second, asCritical, onPlatform("p1"))
 	s.advance(20 * second)
 
-	require.ExpectedFailure(t, "device-job-demotes-critical-tasks", s.checkStatus("c/alert", pb.Status_STATUS_SUCCEEDED))
+	require.NoError(t, s.checkStatus("c/alert", pb.Status_STATUS_SUCCEEDED))
 }
 
 func TestJobThatNoOtherCellCanRunIsNotRelocated(t *testing.T) {

@@ -29,8 +29,8 @@ func (p *Planner) checkQuota(task *ledgerpb.Task, owner *tenant) (lifecycle.Caus
 		extraHeld = extraHeld.Plus(owner.getLeasedQuota())
 	}
 	cause, isExceeded := owner.quota.FindExcess(task, getQuotaPriority(task), extraHeld)
-	if !isExceeded && owner.hasPrecedingQuotaWaiter(task) {
-		cause, isExceeded = quota.DescribeExcess(ledger.GetQuotaDemand(task), ledger.QuotaAmount{})
+	if !isExceeded {
+		cause, isExceeded = owner.findAwaitedQuota(task)
 	}
 	if isExceeded {
 		p.noteShortfall(owner.name)

@@ -14,24 +14,26 @@ import (
 // queueCursor is a position in one queue during a fill.
 type queueCursor struct {
 	list *waiterList
-	// waiter is nil at the end. entry is its entry, or nil once the cursor goes by memory.
+	// waiter is nil at the end. entry is its entry, or nil once the cursor goes by order.
 	waiter    *waiter
 	entry     *listEntry
 	score     int64
 	missCount int
-	// skipCount counts the waiters whose memory is not vacant. The queues are by power, so those say nothing about the next.
+	// skipCount counts the waiters that lack another resource than power. The queues are by power, so those say nothing about the next.
+	// order is the resource that the last one lacked.
 	skipCount int
+	order     sizeOrder
 }
 
-// advanceWaiter moves the cursor to the next waiter: by rank, or after maxBackfillCount skipped ones from the least memory on.
+// advanceWaiter moves the cursor to the next waiter: by rank, or after maxBackfillCount skipped ones from the least need of the lacking resource on.
 func (c *queueCursor) advanceWaiter() {
 	switch {
 	case c.entry == nil:
-		c.waiter = c.list.findNextBySize(byMemory, c.waiter)
+		c.waiter = c.list.findNextBySize(c.order, c.waiter)
 	case c.entry.next == nil:
 		c.waiter = nil
-	case c.skipCount == maxBackfillCount:
-		c.entry, c.waiter = nil, c.list.findNextBySize(byMemory, nil)
+	case c.skipCount >= maxBackfillCount:
+		c.entry, c.waiter = nil, c.list.findNextBySize(c.order, nil)
 	default:
 		c.entry, c.waiter = c.entry.next, c.entry.next.waiter
 	}
@@ -57,6 +59,10 @@ type fill struct {
 	cell       *cellEntry
 	// free is the load that is free at start, less headroom.
 	free, headroom timeline.Load
+	// vacancy is the cell's admissible footprint, and held the result of findHeldLoad.
+	vacancy, held timeline.Load
+	// devices is the use of the cell's devices at start, if hasConstrained.
+	devices ledger.DeviceTable
 	// pinnedSizes and sharedSizes are the size classes of the platform's and the fleet's queues that free reaches.
 	pinnedSizes, sharedSizes uint64
 	changeCount, missCount   int
@@ -141,6 +147,10 @@ func (f *fill) updateFreeLoad() {
 	if f.isLending {
 		f.free = f.cell.GetSpareLoad(f.start).Minus(f.headroom)
 	}
+	f.vacancy = f.cell.GetAdmissibleFootprint()
+	if f.hasConstrained && !f.isLending {
+		f.devices, f.held = lifecycle.PredictDeviceUse(f.now, f.cell.Cell, f.start, nil), f.planner.fleet.findHeldLoad(f.now, f.cell)
+	}
 	f.pinnedSizes = f.cell.platform.queues.findFittingSizes(f.free)
 	f.sharedSizes = f.planner.fleet.all.queues.findFittingSizes(f.free)
 }
@@ -168,12 +178,9 @@ func (f *fill) fillFromRow(row int) bool {
 	p := f.planner
 	cursors := f.appendCursors(p.scratch.cursors[:0], &f.cell.platform.queues, row, f.pinnedSizes)
 	cursors = f.appendCursors(cursors, &p.fleet.all.queues, row, f.sharedSizes)
-	if f.hasConstrained && !f.isLending && row >= 2*int(tierStandard) && p.fleet.isHeldForDevices(f.cell) {
-		cursors = cursors[:0] // Their misses would end the fill before it reaches the waiters for devices.
-	}
-	for _, constrained := range p.fleet.constrainedPools {
+	for _, constrained := range f.listConstrainedPools() {
 		// A task with a device never borrows.
-		if constrained.queues.occupied[row] != 0 && (!f.isLending || constrained.constraints.Resources == nil) && constrained.hasWaitersFor(f.cell) {
+		if constrained.queues.occupied[row] != 0 && (!f.isLending || constrained.minDevices == 0) && constrained.hasWaitersFor(f.cell) {
 			cursors = f.appendCursors(cursors, &constrained.queues, row, constrained.queues.findFittingSizes(f.free))
 		}
 	}
@@ -192,7 +199,7 @@ func (f *fill) fillFromRow(row int) bool {
 		cursor := &cursors[first]
 		w := cursor.waiter
 		cursor.advanceWaiter()
-		if f.isWithinFreeLoad(w) && !f.offerLoad(w) {
+		if _, isLacking := f.findLackingResource(w); !isLacking && !f.offerLoad(w) {
 			cursor.missCount++
 			f.missCount++
 			if f.isLending {
@@ -208,8 +215,30 @@ func (f *fill) fillFromRow(row int) bool {
 	return true
 }
 
-func (f *fill) isWithinFreeLoad(w *waiter) bool {
-	return w.minPower <= f.free.Power && w.minHeat <= max(0, f.free.Heat)
+func (f *fill) listConstrainedPools() []*constrainedPool {
+	if !f.hasConstrained {
+		return nil
+	}
+	return f.cell.group.pools
+}
+
+// findLackingResource returns a resource of which the waiter needs more than the cell has free for it, and false if there is none.
+func (f *fill) findLackingResource(w *waiter) (sizeOrder, bool) {
+	power, heat := w.minPower, w.minHeat
+	if f.held.Power > 0 && w.devices == 0 && w.tier >= tierStandard {
+		power, heat = w.power+f.held.Power, w.heat+f.held.Heat
+	}
+	switch {
+	case power > f.free.Power:
+		return byPower, true
+	case heat > max(0, f.free.Heat):
+		return byHeat, true
+	case w.memoryBytes > max(0, f.vacancy.Get(timeline.Memory)):
+		return byMemory, true
+	case w.storageBytes > max(0, f.vacancy.Get(timeline.Storage)):
+		return byStorage, true
+	}
+	return byDevices, w.devices > 0 && w.devices > f.devices.GetAvailable(w.owner.name)
 }
 
 // seekFittingWaiter moves the cursor to the next waiter whose lowest load is free, and reports whether one is near.
@@ -223,14 +252,15 @@ func (f *fill) seekFittingWaiter(cursor *queueCursor) bool {
 			f.hasSkipped = true
 			return false
 		}
-		if !f.isWithinFreeLoad(w) {
+		switch resource, isLacking := f.findLackingResource(w); {
+		case !isLacking:
+		case cursor.entry == nil && resource == cursor.order:
+			return false
+		case cursor.entry == nil || resource == byPower:
 			cursor.missCount++
 			continue
-		}
-		if w.memoryBytes > 0 && w.memoryBytes > f.cell.GetAdmissibleFootprint().Get(timeline.Memory) {
-			if cursor.entry == nil {
-				return false
-			}
+		default:
+			cursor.order = resource
 			if cursor.skipCount++; cursor.skipCount%(maxBackfillCount/maxMissesPerQueue) == 0 {
 				f.planner.committer.AddCost(1)
 			}
@@ -296,7 +326,7 @@ func (p *Planner) startWaiter(now, start int64, old *ledgerpb.Task, cell *cellEn
 	if ledger.IsStarted(old) {
 		return start == now && p.pullTask(now, old, cell)
 	}
-	if p.isAdmissionPaused(old) || p.fleet.isHeldFromTask(now, old, cell, false) || p.fleet.isHeldFromReservation(old, cell) {
+	if p.isAdmissionPaused(old) || p.fleet.isHeldFromTask(now, old, cell, false) || p.fleet.isHeldFromReservation(now, old, cell) {
 		return false
 	}
 	if _, isBlocked := p.replicas.CheckLinks(now, old, cell.Cell); isBlocked {

@@ -60,7 +60,10 @@ type fleet struct {
 	// selections and cellClasses are caches; see resetSelections.
 	selections       map[string]*selection
 	cellClasses      []*ledgerpb.CellClass
-	constrainedPools []*constrainedPool
+	cellGroups       map[string]*cellGroup
+	constrainedPools map[constrainedPoolKey]*constrainedPool
+	// hasStalePools is set if the constrainedPools of some waiters may lack a cell group.
+	hasStalePools bool
 }
 
 // pool is the fleet or one platform: the cells that a task may use, and the tasks that wait for them.
@@ -114,6 +117,7 @@ type cellEntry struct {
 	sampledAt uint64
 	trend     estimates.LimitTrend
 	rating    timeline.Load
+	group     *cellGroup
 }
 
 // GetPositions implements placement.Member.
@@ -133,9 +137,11 @@ type taskFields struct {
 
 func newFleet() fleet {
 	return fleet{
-		all:          &pool{byFreeLoad: loadIndex{Level: placement.FleetLevel}, plan: poolPlan{supply: &fluid.Supply{}}},
-		platforms:    map[string]*pool{},
-		pinnedPowers: map[string]int64{},
+		all:              &pool{byFreeLoad: loadIndex{Level: placement.FleetLevel}, plan: poolPlan{supply: &fluid.Supply{}}},
+		platforms:        map[string]*pool{},
+		pinnedPowers:     map[string]int64{},
+		cellGroups:       map[string]*cellGroup{},
+		constrainedPools: map[constrainedPoolKey]*constrainedPool{},
 	}
 }
 
@@ -169,6 +175,7 @@ func (f *fleet) putCell(now int64, old *ledgerpb.Cell, cell *ledger.Cell) {
 	}
 	if old == nil || record.Agent.GetBootId() != old.Agent.GetBootId() {
 		f.resetSelections()
+		f.assignCellGroup(entry)
 	}
 	f.setRating(entry, telemetry.ComputeRating(record))
 	if old == nil {
@@ -198,6 +205,7 @@ func (f *fleet) removeCell(old *ledgerpb.Cell) {
 	entry.isRemoved, entry.isSchedulable = true, false
 	f.countLimit(entry, timeline.Load{})
 	entry.nextVisitAt = Never
+	entry.leaveGroup()
 	for _, pool := range []*pool{f.all, entry.platform} {
 		pool.members = slices.DeleteFunc(pool.members, func(member *cellEntry) bool { return member == entry })
 		pool.byFreeLoad.Remove(entry)

@@ -2,7 +2,6 @@ package planner
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
@@ -64,20 +63,15 @@ func (p *Planner) reserveLargeTasks(now int64, cell *cellEntry) {
 // expire before end. They are in order of tier, and then the largest first, since small ones fit around it.
 func (p *Planner) listExpiringWaiters(cell *cellEntry, end int64) (waiters []*waiter) {
 	pools := []*waitQueues{&cell.platform.queues, &p.fleet.all.queues}
-	for _, constrained := range p.fleet.constrainedPools {
+	for _, constrained := range cell.group.pools {
 		if constrained.hasWaitersFor(cell) {
 			pools = append(pools, &constrained.queues)
 		}
 	}
 	for _, queues := range pools {
-		for row, occupied := range queues.occupied {
-			for mask := occupied; mask != 0; mask &= mask - 1 {
-				entry := queues.rows[row][bits.TrailingZeros64(mask)].first
-				for count := 0; entry != nil && count < maxMissesPerQueue; entry, count = entry.next, count+1 {
-					if w := entry.waiter; w.reservedCell == nil && w.end-w.work/w.power < end {
-						waiters = append(waiters, w)
-					}
-				}
+		for w := range queues.listFirstWaiters(len(queues.rows)) {
+			if w.reservedCell == nil && w.end-w.work/w.power < end {
+				waiters = append(waiters, w)
 			}
 		}
 	}

@@ -187,12 +187,9 @@ func (p *Planner) listBorrowers(cell *cellEntry, isSelected func(borrower) bool)
 
 // promoteBorrowers gives a reservation to each borrower of the cell that finishes no later by it.
 func (p *Planner) promoteBorrowers(now int64, cell *cellEntry) {
-	if p.fleet.isHeldForDevices(cell) {
-		return
-	}
 	free := cell.Timeline.At(now).Free()
 	for old := range p.listBorrowers(cell, func(entry borrower) bool { return entry.power <= free.Power }) {
-		if _, isBlocked := p.checkQuota(old, p.getTenant(old.Tenant)); isBlocked {
+		if _, isBlocked := p.checkQuota(old, p.getTenant(old.Tenant)); isBlocked || p.fleet.takesHeldLoad(now, old.Spec, cell) {
 			continue
 		}
 		demand := p.newCellDemand(now, old, cell)

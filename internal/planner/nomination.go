@@ -142,7 +142,7 @@ func (p *Planner) nominatePlacement(now int64, task *ledgerpb.Task, owner *tenan
 	if plan := p.planDueStart(now, task, owner, rank, start); plan != nil {
 		return p.nominateIncoming(now, plan, task)
 	}
-	hasPrecedence := rank == ledger.RankCritical || p.isBelowFairShare(owner)
+	hasPrecedence := rank == ledger.RankCritical || p.isBelowFairShare(task.Spec, owner)
 	// A task that holds a window has no retry at which it would become urgent.
 	isUrgent := now >= p.computeReservationTime(task, getTier(rank)) || ledger.HasAdvanceReservation(task)
 	mayReserve := hasPrecedence || task.StartedAt != 0 || p.findStageTier(task, owner) != tierUnqueued || isUrgent && (start.isSelected() || p.isBacklogShortFor(now, rank))

@@ -47,7 +47,7 @@ func (p *Planner) checkOccupancy(now int64, task *ledgerpb.Task, cell *cellEntry
 		return lifecycle.ToCause(shortfall)
 	}
 	if occupation.Load.Get(timeline.Devices) > 0 {
-		if shortfall := findDeviceShortfall(now, task, cell.Cell, occupation); shortfall.IsFound() {
+		if shortfall := lifecycle.FindDeviceShortfall(now, task, cell.Cell, occupation, nil); shortfall.IsFound() {
 			return lifecycle.ToCause(shortfall)
 		}
 	}

@@ -91,7 +91,7 @@ func (s *search) probeCell(cell *cellEntry) bool {
 	if s.firstHost == nil {
 		s.firstHost = cell
 	}
-	if p.fleet.isHeldFromTask(s.now, s.task, cell, false) || p.fleet.isHeldFromReservation(s.task, cell) {
+	if p.fleet.isHeldFromTask(s.now, s.task, cell, false) || p.fleet.isHeldFromReservation(s.now, s.task, cell) {
 		return false
 	}
 	if _, isBlocked := p.replicas.CheckLinks(s.now, s.task, cell.Cell); isBlocked {

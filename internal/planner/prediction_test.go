@@ -158,7 +158,7 @@ func TestExtendedDeadlineRestoresTheDeclaredDuration(t *testing.T) {
 	if plannedTime := ledger.ComputeTotalWork(s.tasks["job"]) / (1000 * watt); plannedTime < declaredTime {
 		violation = fmt.Errorf("planned time = %d ms, expected %d", plannedTime, declaredTime)
 	}
-	require.ExpectedFailure(t, "extended-deadline-keeps-short-plan", violation)
+	require.NoError(t, violation)
 }
 
 func TestStageThatIsShortenedLateListsTheChange(t *testing.T) {
@@ -239,4 +239,30 @@ func TestPredictionIsMadeAgainAtTheStart(t *testing.T) {
 
 	expectEqual(t, "predicted seconds", (ledger.GetExpectedDuration(s.tasks["job"])+500)/1000, trueTime/1000)
 	expectEqual(t, "planned duration", ledger.GetInitialDuration(s.tasks["job"]), declaredTime)
+}
+
+func TestExtendedDeadlineRestoresTheDeclarationOfAWindowAJobAndARequeue(t *testing.T) {
+	for name, test := range map[string]struct{ busyTime, waitTime int64 }{"job": {0, second}, "window": {10 * second, 0}, "requeue": {hour, 4 * trueTime}} {
+		t.Run(name, func(t *testing.T) {
+			s := newTestShard(t, 1, 1)
+			s.finishPrograms("earlier", 3)
+			if test.busyTime > 0 {
+				s.submit("busy", 1500, test.busyTime, test.busyTime+3*second)
+			}
+			s.submit("job", 1000, declaredTime, 3*trueTime, mayOverrun)
+			s.advance(test.waitTime)
+			command := newUpdateCommand("job", &pb.Amendment{Deadline: s.now + 10*hour})
+
+			if name == "requeue" {
+				s.expectStatus("job", pb.Status_STATUS_REJECTED)
+				s.tryWithFinished(newRequeueCommand("job", command.GetUpdate().Changes))
+			} else {
+				s.execute(command)
+			}
+
+			task := s.tasks["job"]
+			expectEqual(t, "reserved work covers the declaration", task.WorkDone+ledger.SumWork(task.Reservation, task.WorkTime, Never) >= 1000*watt*declaredTime, true)
+			expectEqual(t, "lists a shorter duration", hasChange(task, umbrav1.ChangeKind_CHANGE_KIND_SHORTER_DURATION), false)
+		})
+	}
 }

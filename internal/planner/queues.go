@@ -1,7 +1,8 @@
 package planner
 
 import (
-	"maps"
+	"iter"
+	"math/bits"
 	"slices"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -75,6 +76,22 @@ type poolEntry struct {
 }
 
 func (q *waitQueues) hasWaiters() bool { return q.count > 0 }
+
+// listFirstWaiters yields the first maxMissesPerQueue waiters of each queue in the first rowCount rows.
+func (q *waitQueues) listFirstWaiters(rowCount int) iter.Seq[*waiter] {
+	return func(yield func(*waiter) bool) {
+		for row, occupied := range q.occupied[:rowCount] {
+			for mask := occupied; mask != 0; mask &= mask - 1 {
+				entry := q.rows[row][bits.TrailingZeros64(mask)].first
+				for count := 0; entry != nil && count < maxMissesPerQueue; entry, count = entry.next, count+1 {
+					if !yield(entry.waiter) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
 
 func (w *waiter) getRow() int {
 	if w.isSelected {
@@ -181,6 +198,9 @@ func (p *Planner) updateAboveQuota(w *waiter, task *ledgerpb.Task) {
 func (w *waiter) countOverQuota(task *ledgerpb.Task, sign int) {
 	if w.tier == tierOverQuota && !w.isAboveQuota {
 		w.owner.overQuotaCounts[getQuotaPriority(task)] += sign
+		if w.devices > 0 {
+			w.owner.overQuotaDeviceCounts[getQuotaPriority(task)] += sign
+		}
 	}
 }
 
@@ -198,7 +218,7 @@ func (t *tenantIndex) endPromotion(w *waiter) {
 	}
 	w.promotedPriority = 0
 	owner.promotedCounts[priority]--
-	if slices.Max(owner.overQuotaCounts[:priority]) > 0 {
+	if owner.hasQuotaWaiters() { // The quota that was kept for w may still be free.
 		t.markUnderShare(owner)
 	}
 }
@@ -208,7 +228,14 @@ func (f *fleet) enqueueWaiter(w *waiter, spec *ledgerpb.Spec) {
 		return
 	}
 	var buffer [4]*pool
-	pools := f.listQueuePools(spec, buffer[:0])
+	pools, constrainedPools := buffer[:0], f.listConstrainedPools(spec)
+	for _, constrained := range constrainedPools {
+		constrained.noteDevices(w)
+		pools = append(pools, &constrained.pool)
+	}
+	if w.isConstrained = constrainedPools != nil; !w.isConstrained {
+		pools = f.listPools(spec, pools)
+	}
 	w.entries = slices.Grow(w.firstEntry[:0], len(pools))[:len(pools)]
 	for index, pool := range pools {
 		w.entries[index].pool = pool
@@ -219,24 +246,30 @@ func (f *fleet) enqueueWaiter(w *waiter, spec *ledgerpb.Spec) {
 	f.countStandardDemand(w, w.request)
 }
 
-// enqueuePinnedWaiters adds the waiters that name a new platform to its queues.
+// enqueuePinnedWaiters adds the waiters that name a new platform, or may use a new cell group, to its queues.
 func (p *Planner) enqueuePinnedWaiters() {
-	added := p.fleet.addedPlatforms
-	if len(added) == 0 {
+	f := &p.fleet
+	added, hasStalePools := f.addedPlatforms, f.hasStalePools
+	if len(added) == 0 && !hasStalePools {
 		return
 	}
-	p.fleet.addedPlatforms = nil
-	isAdded := func(name string) bool { return slices.Contains(added, name) }
-	for _, id := range slices.Sorted(maps.Keys(p.backlog.waiters)) {
-		w := p.backlog.waiters[id]
-		if w.tier >= tierOverQuota || len(w.entries) > 0 && w.entries[0].pool == p.fleet.all {
-			continue
-		}
-		if spec := p.state.Task(id).Spec; slices.ContainsFunc(spec.Platforms, isAdded) {
-			p.fleet.dequeueWaiter(w)
-			p.fleet.enqueueWaiter(w, spec)
+	f.addedPlatforms, f.hasStalePools = nil, false
+	var ids []uint64
+	for id, w := range p.backlog.waiters {
+		isPinned := len(w.entries) == 0 || w.entries[0].pool != f.all
+		if w.tier < tierOverQuota && (w.isConstrained && hasStalePools || isPinned && len(added) > 0) {
+			ids = append(ids, id)
 		}
 	}
+	slices.Sort(ids)
+	isAdded := func(name string) bool { return slices.Contains(added, name) }
+	for _, id := range ids {
+		if w, spec := p.backlog.waiters[id], p.state.Task(id).Spec; w.isConstrained || slices.ContainsFunc(spec.Platforms, isAdded) {
+			f.dequeueWaiter(w)
+			f.enqueueWaiter(w, spec)
+		}
+	}
+	f.removeEmptyPools()
 }
 
 func (f *fleet) dequeueWaiter(w *waiter) {
@@ -275,7 +308,8 @@ func (t *tenantIndex) countWaiter(w *waiter, task *ledgerpb.Task, sign int) {
 
 // demotedWaiters holds the waiters of one tenant that its share or its quota has demoted.
 type demotedWaiters struct {
-	list waiterList
+	// list has those in tierOverQuota, and beyondShare the others. They wait for different things, so neither holds back the other.
+	list, beyondShare waiterList
 	// selected sums those that the plan has selected.
 	selected fluid.Queue
 }
@@ -285,7 +319,11 @@ func (t *tenant) addDemotedWaiter(w *waiter, priority umbrav1.Priority) {
 		t.demoted = &demotedWaiters{}
 	}
 	key := getTenantRank(priority, w.rank)
-	t.demoted.list.insert(&w.tenantEntry.listEntry, w, key)
+	list := &t.demoted.beyondShare
+	if w.tier == tierOverQuota {
+		list = &t.demoted.list
+	}
+	list.insert(&w.tenantEntry.listEntry, w, key)
 	if w.isSelected {
 		w.tenantEntry.position = t.demoted.selected.Add(key, w.request)
 	}
@@ -296,7 +334,7 @@ func (t *tenant) removeDemotedWaiter(w *waiter) {
 	if w.isSelected {
 		t.demoted.selected.Remove(w.tenantEntry.position, w.request)
 	}
-	if t.demoted.list.first == nil {
+	if t.demoted.list.first == nil && t.demoted.beyondShare.first == nil {
 		t.demoted = nil
 	}
 }
@@ -327,9 +365,9 @@ func (p *Planner) findUsageTier(task *ledgerpb.Task, owner *tenant) tier {
 	case ledger.IsBeyondShare(rank):
 	case preemption.IsDisplaced(task):
 		return tierUrgent
-	case rank == ledger.RankStandard && p.reachesMinShare(owner.started.Minus(owner.startedBatch).Plus(owner.queued[0]), owner, owner):
+	case rank == ledger.RankStandard && p.reachesMinShare(selectUsedResources(owner.started.Minus(owner.startedBatch).Plus(owner.queued[0]), task.Spec), owner, owner):
 		return tierExcess
-	case rank == ledger.RankBatch && p.reachesMinShare(owner.started.Plus(owner.queued[0]).Plus(owner.queued[1]), owner, owner):
+	case rank == ledger.RankBatch && p.reachesMinShare(selectUsedResources(owner.started.Plus(owner.queued[0]).Plus(owner.queued[1]), task.Spec), owner, owner):
 		return tierExcessBatch
 	}
 	return getTier(rank)
@@ -373,44 +411,82 @@ func (p *Planner) promoteWaiters(now int64) {
 
 // promoteTenantWaiters returns false if it has stopped at the cost limit.
 func (p *Planner) promoteTenantWaiters(now int64, owner *tenant) bool {
+	pass := promotionPass{planner: p, owner: owner}
+	return pass.promoteQuotaWaiters(now) && pass.promoteShareWaiters()
+}
+
+// promotionPass is one pass over the demoted waiters of a tenant.
+type promotionPass struct {
+	planner *Planner
+	owner   *tenant
 	// These assume that each promoted waiter gets a reservation.
-	var promotedLoad timeline.Load
-	var promotedQuota ledger.QuotaAmount
+	promotedLoad  timeline.Load
+	promotedQuota ledger.QuotaAmount
+}
+
+func (s *promotionPass) findTier(task *ledgerpb.Task) tier {
+	usage := *s.owner
+	usage.reserved, usage.promotedQuota = usage.reserved.Plus(s.promotedLoad), s.promotedQuota
+	return s.planner.findTier(task, &usage)
+}
+
+func (s *promotionPass) promoteWaiter(w *waiter, task *ledgerpb.Task, target tier) {
+	if ledger.IsStarted(task) {
+		// Its retry tries its own cell before any other may pull it.
+		target = tierUnqueued
+	}
+	s.planner.setTier(w, task, target, w.isSelected)
+	s.promotedLoad, s.promotedQuota = s.promotedLoad.Plus(getShareLoad(task.Spec)), s.promotedQuota.Plus(ledger.GetQuotaDemand(task))
+}
+
+// promoteQuotaWaiters returns false if it has stopped at the cost limit.
+func (s *promotionPass) promoteQuotaWaiters(now int64) bool {
+	p, owner := s.planner, s.owner
 	var backfill quotaBackfill
 	for w := backfill.getNextWaiter(owner); w != nil; w = backfill.getNextWaiter(owner) {
 		if !p.committer.IsWithinCostLimit() {
 			return backfill.position != nil
 		}
-		task, usage := p.state.Task(w.id), *owner
+		task := p.state.Task(w.id)
 		if p.updateAboveQuota(w, task); w.isAboveQuota && task.StartedAt != 0 {
 			backfill.ignoreWaiter(w)
 			continue
 		}
-		usage.reserved = usage.reserved.Plus(promotedLoad)
-		usage.promotedQuota = promotedQuota
-		target := p.findTier(task, &usage)
-		if target >= w.tier && w.tier != tierOverQuota && !backfill.isBySize {
-			break
-		}
-		if target >= w.tier || !backfill.isAllowed(now, task, owner) {
+		target := s.findTier(task)
+		if target == tierOverQuota || !backfill.isAllowed(now, task, owner) {
 			if w.isAboveQuota {
 				// The quota has been lowered, and the retry rejects the task.
 				p.setRetry(w, now)
 			}
-			backfill.skipWaiter(w, task)
+			backfill.skipWaiter(w, task, owner.lacksDeviceQuota(w, s.promotedQuota))
 			continue
 		}
-		if w.tier == tierOverQuota {
-			p.setRetry(w, now)
-			w.beginPromotion(task)
+		p.setRetry(w, now)
+		w.beginPromotion(task)
+		s.promoteWaiter(w, task, target)
+	}
+	return true
+}
+
+// promoteShareWaiters promotes waiters in order, until one stays. If that one needs devices, it goes on
+// with those that need fewer, which another share may bind. It returns false if it has stopped at the cost limit.
+func (s *promotionPass) promoteShareWaiters() bool {
+	p, isByDevices := s.planner, false
+	for s.owner.demoted != nil && s.owner.demoted.beyondShare.first != nil {
+		if !p.committer.IsWithinCostLimit() {
+			return false
 		}
-		if ledger.IsStarted(task) {
-			// Its retry tries its own cell before any other may pull it.
-			target = tierUnqueued
+		list := &s.owner.demoted.beyondShare
+		w := list.first.waiter
+		if isByDevices {
+			w = list.findNextBySize(byDevices, nil)
 		}
-		p.setTier(w, task, target, w.isSelected)
-		promotedLoad = promotedLoad.Plus(getShareLoad(task.Spec))
-		promotedQuota = promotedQuota.Plus(ledger.GetQuotaDemand(task))
+		task := p.state.Task(w.id)
+		if target := s.findTier(task); target < w.tier {
+			s.promoteWaiter(w, task, target)
+		} else if isByDevices = !isByDevices && w.devices > 0; !isByDevices {
+			break
+		}
 	}
 	return true
 }

@@ -129,12 +129,6 @@ func (p *Planner) selectQuotaVictims(owner *tenant, excess ledger.QuotaAmount, m
 	return quota.SelectVictims(excess, p.listQuotaCandidates(owner, isSelected), maxQuotaVictims)
 }
 
-// hasPrecedingQuotaWaiter reports whether a task of a higher priority waits for the tenant's quota.
-func (t *tenant) hasPrecedingQuotaWaiter(task *ledgerpb.Task) bool {
-	higher := getQuotaPriority(task) + 1
-	return slices.Max(t.overQuotaCounts[higher:])+slices.Max(t.promotedCounts[higher:]) > 0 && !mayOvertakeQuotaWaiters(task)
-}
-
 // mayOvertakeQuotaWaiters holds for a task that has started, and so has work to lose, unless it was stopped in an overrun or to free its quota.
 func mayOvertakeQuotaWaiters(task *ledgerpb.Task) bool {
 	return ledger.IsStarted(task) || task.StartedAt != 0 && !ledger.IsOverrunning(task) && task.EstimatedDuration == 0 && task.Eviction.GetCause() != preemption.CauseQuota
@@ -143,7 +137,8 @@ func mayOvertakeQuotaWaiters(task *ledgerpb.Task) bool {
 // mayTakeQuota reports whether the task may start now, and take quota from others: from any
 // of owner.quotaHolders if it is critical, and otherwise from leases if no higher priority waits.
 func (p *Planner) mayTakeQuota(now int64, task *ledgerpb.Task, owner *tenant) bool {
-	return !ledger.IsOverrunning(task) && lifecycle.IsImmediate(now, task.Spec.EarliestStart) && !owner.hasPrecedingQuotaWaiter(task)
+	_, isAwaited := owner.findAwaitedQuota(task)
+	return !ledger.IsOverrunning(task) && lifecycle.IsImmediate(now, task.Spec.EarliestStart) && !isAwaited
 }
 
 // planQuotaPreemption returns how the tenant's other tasks yield their quota to task.

@@ -28,6 +28,8 @@ type selection struct {
 	excludesCells bool
 	// minDevicePower is the lowest ledger.GetDevicePower of a member.
 	minDevicePower int64
+	// queuePools caches listConstrainedPools.
+	queuePools []*constrainedPool
 }
 
 // extractConstraints returns the fields of spec that select cells, and a key that is equal exactly if those are.
@@ -105,58 +107,50 @@ func (f *fleet) sampleSelection(now int64, task *ledgerpb.Task, selected *select
 	s.visitSome(members, s.remaining, visit)
 }
 
+func describeCapabilities(cell *ledgerpb.Cell) *ledgerpb.CellClass {
+	return &ledgerpb.CellClass{Platform: cell.Platform, Labels: cell.Agent.GetLabels(), Devices: cell.Agent.GetDevices()}
+}
+
 // ListCellClasses returns the distinct capabilities of the cells of each platform. The result must not be modified.
 func (p *Planner) ListCellClasses() []*ledgerpb.CellClass {
 	f := &p.fleet
 	if f.cellClasses != nil {
 		return f.cellClasses
 	}
-	isListed := map[string]bool{}
+	classes, bestKnown := map[*cellGroup]*ledgerpb.CellClass{}, f.all.ratings.GetBest(Never)
 	for _, cell := range f.all.members {
-		class := &ledgerpb.CellClass{Platform: cell.Record.Platform, Labels: cell.Record.Agent.GetLabels(), Devices: cell.Record.Agent.GetDevices()}
-		if key, _ := class.MarshalVT(); !isListed[string(key)] {
-			isListed[string(key)] = true
-			f.cellClasses = append(f.cellClasses, class)
+		class := classes[cell.group]
+		if class == nil {
+			class = describeCapabilities(cell.Record)
+			classes[cell.group], f.cellClasses = class, append(f.cellClasses, class)
 		}
+		addRating(class, cell.rating.Min(bestKnown))
 	}
 	return f.cellClasses
 }
 
+func addRating(class *ledgerpb.CellClass, load timeline.Load) {
+	rating := &ledgerpb.CellRating{Power: load.Power, Heat: load.Heat, MemoryBytes: load.Get(timeline.Memory), StorageBytes: load.Get(timeline.Storage)}
+	if load == (timeline.Load{}) || slices.ContainsFunc(class.Ratings, func(other *ledgerpb.CellRating) bool { return toLoad(class, rating).FitsIn(toLoad(class, other)) }) {
+		return
+	}
+	class.Ratings = append(slices.DeleteFunc(class.Ratings, func(other *ledgerpb.CellRating) bool { return toLoad(class, other).FitsIn(toLoad(class, rating)) }), rating)
+}
+
+func toLoad(class *ledgerpb.CellClass, rating *ledgerpb.CellRating) timeline.Load {
+	load := timeline.NewFootprintLoad(rating.MemoryBytes, rating.StorageBytes, ledger.MaxTasksPerCell, ledger.WholeDevice*class.Devices.GetCount())
+	load.Power, load.Heat = rating.Power, rating.Heat
+	return load
+}
+
+// IsWithinClassRating reports whether a cell of class is large enough for the job.
+func IsWithinClassRating(spec *ledgerpb.Spec, class *ledgerpb.CellClass) bool {
+	requirement := getMinRequirement(spec)
+	return slices.ContainsFunc(class.Ratings, func(rating *ledgerpb.CellRating) bool { return requirement.FitsIn(toLoad(class, rating)) })
+}
+
 // resetSelections is called when a cell, its capabilities or its rating changes.
 func (f *fleet) resetSelections() { f.selections, f.cellClasses = nil, nil }
-
-// constrainedPool queues the waiters that have one selection. In the queues of the fleet,
-// they would hide the tasks that a cell can run behind any number that it cannot.
-type constrainedPool struct {
-	pool
-	key         string
-	constraints *ledgerpb.Spec
-}
-
-// listQueuePools is listPools for the queues of a waiter.
-func (f *fleet) listQueuePools(spec *ledgerpb.Spec, pools []*pool) []*pool {
-	if spec.Resources == nil && f.findSelection(spec) == nil {
-		return f.listPools(spec, pools)
-	}
-	constraints, key := extractConstraints(spec)
-	index := slices.IndexFunc(f.constrainedPools, func(p *constrainedPool) bool { return p.key == key })
-	if index < 0 {
-		f.constrainedPools = slices.DeleteFunc(f.constrainedPools, func(p *constrainedPool) bool { return !p.queues.hasWaiters() })
-		index = len(f.constrainedPools)
-		f.constrainedPools = append(f.constrainedPools, &constrainedPool{key: key, constraints: constraints})
-	}
-	return append(pools, &f.constrainedPools[index].pool)
-}
-
-// hasWaitersFor reports whether the pool has waiters whose requirements the cell meets, and whose devices are vacant there.
-func (p *constrainedPool) hasWaitersFor(cell *cellEntry) bool {
-	return p.queues.hasWaiters() && ledger.IsOnAllowedPlatform(cell.Record, p.constraints) && ledger.MeetsRequirements(cell.Record.Agent, p.constraints) &&
-		ledger.GetInstanceFootprint(p.constraints).FitsIn(cell.GetAdmissibleFootprint())
-}
-
-func (f *fleet) hasConstrainedWaiters(cell *cellEntry) bool {
-	return slices.ContainsFunc(f.constrainedPools, func(p *constrainedPool) bool { return p.hasWaitersFor(cell) })
-}
 
 // rejectUnmetRequirements rejects task, a new record, if no cell meets its requirements, or if its power does not exceed that of its devices. best is from getBestRating.
 func (p *Planner) rejectUnmetRequirements(now int64, task *ledgerpb.Task, best timeline.Load) bool {

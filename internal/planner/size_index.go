@@ -11,15 +11,20 @@ type sizeOrder int
 
 const (
 	byMemory sizeOrder = iota
+	byStorage
+	byDevices
+	byHeat
 	byPower
 	byWork
 	sizeOrderCount
 )
 
-func (o sizeOrder) getSize(w *waiter) int64 { return [...]int64{w.memoryBytes, w.power, w.work}[o] }
+func (o sizeOrder) getSize(w *waiter) int64 {
+	return [sizeOrderCount]int64{w.memoryBytes, w.storageBytes, w.devices, w.minHeat, w.power, w.work}[o]
+}
 
 func (o sizeOrder) isLess(a, b *waiter) bool {
-	return cmp.Or(cmp.Compare(o.getSize(a), o.getSize(b)), cmp.Compare(a.rank, b.rank), cmp.Compare(a.id, b.id)) < 0
+	return cmp.Or(cmp.Compare(o.getSize(a), o.getSize(b)), cmp.Compare(b.priority, a.priority), cmp.Compare(a.rank, b.rank), cmp.Compare(a.id, b.id)) < 0
 }
 
 // sizeIndex has the waiters of one list from the smallest on, so that a pass finds those that fit behind

@@ -44,6 +44,8 @@ type tenant struct {
 	overQuotaCounts [umbrav1.Priority_PRIORITY_CRITICAL + 2]int
 	// promotedCounts likewise counts those that have left that tier, and have not yet searched for a cell.
 	promotedCounts [umbrav1.Priority_PRIORITY_CRITICAL + 2]int
+	// overQuotaDeviceCounts is the part of overQuotaCounts that needs devices.
+	overQuotaDeviceCounts [umbrav1.Priority_PRIORITY_CRITICAL + 2]int
 	// quotaHolders has the tasks from which another can take quota. It is nil without a hard quota.
 	quotaHolders *btree.BTreeG[quotaHolder]
 }
@@ -160,6 +162,20 @@ func getShareLoad(spec *ledgerpb.Spec) timeline.Load {
 	return load
 }
 
+// selectUsedResources returns load without the resources that a job with spec does not use. A share binds a task only in those that it uses.
+func selectUsedResources(load timeline.Load, spec *ledgerpb.Spec) timeline.Load {
+	if spec.MemoryBytes == 0 {
+		load.Set(timeline.Memory, 0)
+	}
+	if spec.Resources == nil {
+		load.Set(timeline.Devices, 0)
+	}
+	if load.Get(timeline.Storage) > 0 && getShareLoad(spec).Get(timeline.Storage) == 0 {
+		load.Set(timeline.Storage, 0)
+	}
+	return load
+}
+
 // getUsage returns what the task counts against its tenant's share now. An instance without a reservation has only its footprint.
 func getUsage(task *ledgerpb.Task) timeline.Load {
 	if holdsReservation(task) || ledger.IsBorrowing(task) {
@@ -257,12 +273,12 @@ func (p *Planner) isDominant(usage timeline.Load, owner, preemptor *tenant) bool
 		p.fleet.reachesShare(usage, 1+p.computeShare(owner, preemptor, minDominantPercent))
 }
 
-// isBelowFairShare reports whether owner holds less than its share of every resource while another tenant dominates one.
-func (p *Planner) isBelowFairShare(owner *tenant) bool {
+// isBelowFairShare reports whether owner holds less than its share of every resource that spec uses, while another tenant dominates one of them.
+func (p *Planner) isBelowFairShare(spec *ledgerpb.Spec, owner *tenant) bool {
 	for resource, largest := range p.tenants.largest {
 		isChecked := resource > 0 && largest == p.tenants.largest[resource-1]
-		if largest != nil && largest != owner && !isChecked && p.isDominant(largest.reserved, largest, owner) {
-			return !p.fleet.reachesShare(owner.reserved, p.computeShare(owner, owner, minSharePercent))
+		if largest != nil && largest != owner && !isChecked && p.isDominant(selectUsedResources(largest.reserved, spec), largest, owner) {
+			return !p.fleet.reachesShare(selectUsedResources(owner.reserved, spec), p.computeShare(owner, owner, minSharePercent))
 		}
 	}
 	return false
@@ -274,14 +290,14 @@ func (p *Planner) isWithinCriticalShare(task *ledgerpb.Task, owner, preemptor *t
 	if !isFutureBooking(task) {
 		fleetUsage = fleetUsage.Minus(ownUsage)
 	}
-	if p.fleet.reachesShare(fleetUsage, p.fleet.capacity.Power/100*maxCriticalPercent) {
+	if p.fleet.reachesShare(selectUsedResources(fleetUsage, task.Spec), p.fleet.capacity.Power/100*maxCriticalPercent) {
 		return false
 	}
 	others := owner.critical.Minus(ownUsage)
 	if limit := owner.quota.Share[ledger.QuotaCriticalPower]; limit != ledger.UnlimitedQuota {
 		return others.Power == 0 || others.Power < limit
 	}
-	return !p.fleet.reachesShare(others, p.computeShare(owner, preemptor, minCriticalSharePercent))
+	return !p.fleet.reachesShare(selectUsedResources(others, task.Spec), p.computeShare(owner, preemptor, minCriticalSharePercent))
 }
 
 // classifyTask returns the present rank of the task. Only the tenant's other tasks count
@@ -303,7 +319,7 @@ func (p *Planner) classifyTaskAgainst(task *ledgerpb.Task, owner, preemptor *ten
 	if ledger.HasAdvanceReservation(task) {
 		usage = owner.reserved
 	}
-	usage = usage.Minus(ownUsage)
+	usage = selectUsedResources(usage.Minus(ownUsage), task.Spec)
 	isAlone := p.tenants.totalWeight <= owner.weight && preemptor == owner
 	if priority == umbrav1.Priority_PRIORITY_BATCH {
 		if !isAlone && p.reachesMinShare(usage, owner, preemptor) {
@@ -311,7 +327,7 @@ func (p *Planner) classifyTaskAgainst(task *ledgerpb.Task, owner, preemptor *ten
 		}
 		return ledger.RankBatch
 	}
-	usage = usage.Minus(owner.startedBatch)
+	usage = usage.Minus(selectUsedResources(owner.startedBatch, task.Spec))
 	switch {
 	case isAlone || !p.reachesMinShare(usage, owner, preemptor):
 		return ledger.RankStandard

@@ -163,7 +163,7 @@ func TestCutMakesNoTenantDominant(t *testing.T) {
 
 	s.publish("p0-c0", 1300)
 
-	expectEqual(t, "a new tenant has precedence", s.planner.isBelowFairShare(s.planner.getTenant("new")), false)
+	expectEqual(t, "a new tenant has precedence", s.planner.isBelowFairShare(s.newSpec(100, minute, hour), s.planner.getTenant("new")), false)
 }
 
 func TestFreedQuotaStartsTasksBehindWaitersBeyondTheShare(t *testing.T) {
@@ -190,5 +190,5 @@ func TestFreedQuotaStartsTasksBehindWaitersBeyondTheShare(t *testing.T) {
 	if maxIdleSeconds > 1 {
 		violation = fmt.Errorf("quota was unused for %d consecutive seconds, expected at most 1", maxIdleSeconds)
 	}
-	require.ExpectedFailure(t, "freed-quota-stays-unused", violation)
+	require.NoError(t, violation)
 }

@@ -205,5 +205,5 @@ func TestFailuresInAWidePipelineStarveNoLaterStage(t *testing.T) {
 		s.collectChanges()
 	}
 
-	require.ExpectedFailure(t, "tolerant-fan-in-starves-pipelines", s.checkStatus("other/stage1", pb.Status_STATUS_STARTED))
+	require.NoError(t, s.checkStatus("other/stage1", pb.Status_STATUS_STARTED))
 }

@@ -33,29 +33,29 @@ func TestPlanFindsAFinishedDependencyOnTheShardOfItsGroup(t *testing.T) {
 func TestPlanHasTheOutcomeOfTheShardThatDecidesTheSubmission(t *testing.T) {
 	t.Parallel()
 	c, ctx := startTwoShards(t), t.Context()
-	// Only shard 1 has a cell that is large enough.
+	// The task is too large for both shards, whose largest cells differ. So its rejection shows which one has decided.
 	require.Value(c.operator.Telemetry.PublishTelemetry(ctx, &umbrav1.PublishTelemetryRequest{Incarnation: 1, Sequence: 1, ValidUntil: timestamppb.New(time.Now().Add(time.Hour)),
 		Cells: []*umbrav1.CellTelemetry{{Cell: "p1-c2", Platform: "p1", PowerLimitWatts: 9000, HeatLimitWatts: 9000, RatedPowerWatts: 9000, RatedHeatWatts: 9000}}}))
 	// Until a server's probes have shown the cells of both shards, it sends every new group to one of them.
 	for name, node := range c.nodes {
 		require.WaitUntil(t, name+" plans groups on both shards", func() bool {
-			outcomes := map[umbrav1.Outcome]bool{}
+			availableAmounts := map[int64]bool{}
 			for index := range 20 {
-				spec := newTestSpec(5000)
+				spec := newTestSpec(20_000)
 				spec.Group = fmt.Sprint("group", index)
 				submit := &ledgerpb.SubmitCommand{Tenant: testTenant, Spec: require.Value(convert.ToLedgerSpec(spec))}
-				outcomes[require.Value(node.server.submissions.PlanSubmission(ctx, submit)).Task.Decision.Outcome] = true
+				availableAmounts[require.Value(node.server.submissions.PlanSubmission(ctx, submit)).Task.Decision.Available] = true
 			}
-			return len(outcomes) > 1
+			return len(availableAmounts) > 1
 		})
 	}
 	for index := range 20 {
-		spec := newTestSpec(5000)
+		spec := newTestSpec(20_000)
 		spec.Group = fmt.Sprint("group", index)
 
 		planned := require.Value(c.tenant.Tasks.PlanTask(ctx, &umbrav1.PlanTaskRequest{Spec: spec})).Decision
 
-		if decided := require.Value(c.tenant.Submit(ctx, spec.Group, spec)).Decision; planned.Outcome != decided.Outcome {
+		if decided := require.Value(c.tenant.Submit(ctx, spec.Group, spec)).Decision; planned.Outcome != decided.Outcome || planned.Reason.Available != decided.Reason.Available {
 			t.Errorf("the plan for %s is %v, and the decision %v", spec.Group, planned.Outcome, decided.Outcome)
 		}
 	}

@@ -136,7 +136,8 @@ func TestShardServesWhileShardZeroIsDown(t *testing.T) {
 	for range 3 {
 		require.Value(watch.Recv())
 	}
-	require.Value(c.tenant.Submit(ctx, c.findRequestID(1), newTestSpec(1e6)))
+	// Only shard 0 could tell whether it has a cell for a task of that size, unless the task names other platforms.
+	require.Value(c.tenant.Submit(ctx, c.findRequestID(1), newTestSpec(1e6, "p1")))
 	require.Value(c.tenant.Wait(ctx, "", c.findRequestID(1), nil))
 	for len(require.Value(watch.Recv()).Commits) == 0 {
 	}

@@ -194,10 +194,12 @@ func (x *DeviceRequest) GetThousandths() int64 {
 
 // CellClass is the cells of one platform that have equal labels and devices.
 type CellClass struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Platform      string                 `protobuf:"bytes,1,opt,name=platform,proto3" json:"platform,omitempty"`
-	Labels        []*Label               `protobuf:"bytes,2,rep,name=labels,proto3" json:"labels,omitempty"`
-	Devices       *Devices               `protobuf:"bytes,3,opt,name=devices,proto3" json:"devices,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Platform string                 `protobuf:"bytes,1,opt,name=platform,proto3" json:"platform,omitempty"`
+	Labels   []*Label               `protobuf:"bytes,2,rep,name=labels,proto3" json:"labels,omitempty"`
+	Devices  *Devices               `protobuf:"bytes,3,opt,name=devices,proto3" json:"devices,omitempty"`
+	// Those that no other cell of the class reaches in every resource. A ground cell has none.
+	Ratings       []*CellRating `protobuf:"bytes,4,rep,name=ratings,proto3" json:"ratings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -253,6 +255,82 @@ func (x *CellClass) GetDevices() *Devices {
 	return nil
 }
 
+func (x *CellClass) GetRatings() []*CellRating {
+	if x != nil {
+		return x.Ratings
+	}
+	return nil
+}
+
+// CellRating is the most that a cell can ever provide.
+type CellRating struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Power         int64                  `protobuf:"varint,1,opt,name=power,proto3" json:"power,omitempty"`
+	Heat          int64                  `protobuf:"varint,2,opt,name=heat,proto3" json:"heat,omitempty"`
+	MemoryBytes   int64                  `protobuf:"varint,3,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	StorageBytes  int64                  `protobuf:"varint,4,opt,name=storage_bytes,json=storageBytes,proto3" json:"storage_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CellRating) Reset() {
+	*x = CellRating{}
+	mi := &file_ledger_ledgerpb_capability_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CellRating) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CellRating) ProtoMessage() {}
+
+func (x *CellRating) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_capability_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CellRating.ProtoReflect.Descriptor instead.
+func (*CellRating) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_capability_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *CellRating) GetPower() int64 {
+	if x != nil {
+		return x.Power
+	}
+	return 0
+}
+
+func (x *CellRating) GetHeat() int64 {
+	if x != nil {
+		return x.Heat
+	}
+	return 0
+}
+
+func (x *CellRating) GetMemoryBytes() int64 {
+	if x != nil {
+		return x.MemoryBytes
+	}
+	return 0
+}
+
+func (x *CellRating) GetStorageBytes() int64 {
+	if x != nil {
+		return x.StorageBytes
+	}
+	return 0
+}
+
 var File_ledger_ledgerpb_capability_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_capability_proto_rawDesc = "" +
@@ -267,11 +345,18 @@ const file_ledger_ledgerpb_capability_proto_rawDesc = "" +
 	"\x05power\x18\x03 \x01(\x03R\x05power\"E\n" +
 	"\rDeviceRequest\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12 \n" +
-	"\vthousandths\x18\x02 \x01(\x03R\vthousandths\"\x85\x01\n" +
+	"\vthousandths\x18\x02 \x01(\x03R\vthousandths\"\xb9\x01\n" +
 	"\tCellClass\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12+\n" +
 	"\x06labels\x18\x02 \x03(\v2\x13.umbra.ledger.LabelR\x06labels\x12/\n" +
-	"\adevices\x18\x03 \x01(\v2\x15.umbra.ledger.DevicesR\adevicesB:Z8github.com/kobalt-orbital/umbra/internal/ledger/ledgerpbb\x06proto3"
+	"\adevices\x18\x03 \x01(\v2\x15.umbra.ledger.DevicesR\adevices\x122\n" +
+	"\aratings\x18\x04 \x03(\v2\x18.umbra.ledger.CellRatingR\aratings\"~\n" +
+	"\n" +
+	"CellRating\x12\x14\n" +
+	"\x05power\x18\x01 \x01(\x03R\x05power\x12\x12\n" +
+	"\x04heat\x18\x02 \x01(\x03R\x04heat\x12!\n" +
+	"\fmemory_bytes\x18\x03 \x01(\x03R\vmemoryBytes\x12#\n" +
+	"\rstorage_bytes\x18\x04 \x01(\x03R\fstorageBytesB:Z8github.com/kobalt-orbital/umbra/internal/ledger/ledgerpbb\x06proto3"
 
 var (
 	file_ledger_ledgerpb_capability_proto_rawDescOnce sync.Once
@@ -285,21 +370,23 @@ func file_ledger_ledgerpb_capability_proto_rawDescGZIP() []byte {
 	return file_ledger_ledgerpb_capability_proto_rawDescData
 }
 
-var file_ledger_ledgerpb_capability_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_ledger_ledgerpb_capability_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_ledger_ledgerpb_capability_proto_goTypes = []any{
 	(*Label)(nil),         // 0: umbra.ledger.Label
 	(*Devices)(nil),       // 1: umbra.ledger.Devices
 	(*DeviceRequest)(nil), // 2: umbra.ledger.DeviceRequest
 	(*CellClass)(nil),     // 3: umbra.ledger.CellClass
+	(*CellRating)(nil),    // 4: umbra.ledger.CellRating
 }
 var file_ledger_ledgerpb_capability_proto_depIdxs = []int32{
 	0, // 0: umbra.ledger.CellClass.labels:type_name -> umbra.ledger.Label
 	1, // 1: umbra.ledger.CellClass.devices:type_name -> umbra.ledger.Devices
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	4, // 2: umbra.ledger.CellClass.ratings:type_name -> umbra.ledger.CellRating
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_capability_proto_init() }
@@ -313,7 +400,7 @@ func file_ledger_ledgerpb_capability_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_capability_proto_rawDesc), len(file_ledger_ledgerpb_capability_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -62,7 +62,12 @@ type consumer struct {
 	// producers is nil once the task is no longer blocked. unfinishedCount counts the live ones.
 	producers       []*producer
 	unfinishedCount int
+	// failedCount counts the producers that have a marker. The task tolerates at least toleratedCount of them.
+	failedCount, toleratedCount int
 }
+
+// mayBeRejected reports whether FindFailedProducer, which reads every edge, could find one.
+func (c *consumer) mayBeRejected() bool { return c.failedCount > c.toleratedCount }
 
 func (c *consumer) isRemoved() bool { return c.producers == nil }
 
@@ -73,6 +78,7 @@ type producer struct {
 	removedCount int
 	id           uint64
 	isLive       bool
+	hasMarker    bool
 	// neededBy increases only after an update, so that the end of a consumer costs nothing.
 	neededBy int64
 }
@@ -100,7 +106,7 @@ func (g *Graph) Observe(change *ledger.Change) {
 		}
 	}
 	for _, setting := range change.Settings {
-		if suffix, isMarker := strings.CutPrefix(setting.New.GetKey(), ledger.FailureMarkerPrefix); isMarker {
+		if suffix, isMarker := strings.CutPrefix(cmp.Or(setting.New, setting.Old).GetKey(), ledger.FailureMarkerPrefix); isMarker {
 			id, _ := strconv.ParseUint(suffix, 10, 64)
 			g.observeMarker(id)
 		}
@@ -122,6 +128,7 @@ func (g *Graph) observeConsumer(old, task *ledgerpb.Task) {
 		} else if task.Spec.Deadline > old.Spec.Deadline {
 			g.queueRelaxations(task)
 		}
+		g.consumers[task.Id].toleratedCount = getMaxFailedCount(task) - len(task.Spec.Pipeline.Tolerance.GetFailedRequestIds())
 		g.reviews.Insert(task.Id)
 		g.expedites.Insert(task.Id)
 	case wasBlocked:
@@ -134,12 +141,15 @@ func (g *Graph) addEdges(task *ledgerpb.Task) {
 	for index, id := range task.Spec.Pipeline.BlockerIds {
 		node := g.producers[id]
 		if node == nil {
-			node = &producer{id: id, isLive: g.state.HasTask(id), neededBy: timeline.Forever}
+			node = &producer{id: id, isLive: g.state.HasTask(id), hasMarker: g.HasMarker(id), neededBy: timeline.Forever}
 			g.producers[id] = node
 		}
 		added.producers[index], node.consumers = node, append(node.consumers, added)
 		if node.isLive {
 			added.unfinishedCount++
+		}
+		if node.hasMarker {
+			added.failedCount++
 		}
 	}
 	g.consumers[task.Id] = added
@@ -194,12 +204,24 @@ func (g *Graph) observeProducer(id uint64, task *ledgerpb.Task) {
 }
 
 func (g *Graph) observeMarker(id uint64) {
-	if g.producers[id] == nil {
-		g.markers.Insert(id)
+	node, hasMarker := g.producers[id], g.HasMarker(id)
+	if node == nil {
+		if hasMarker {
+			g.markers.Insert(id)
+		}
 		return
 	}
-	for _, blocked := range g.producers[id].compactConsumers() {
-		g.reviews.Insert(blocked.id)
+	hadMarker := node.hasMarker
+	node.hasMarker = hasMarker
+	for _, blocked := range node.compactConsumers() {
+		if hasMarker && !hadMarker {
+			blocked.failedCount++
+		} else if hadMarker && !hasMarker {
+			blocked.failedCount--
+		}
+		if hasMarker && blocked.mayBeRejected() {
+			g.reviews.Insert(blocked.id)
+		}
 	}
 }
 
@@ -255,7 +277,7 @@ func (g *Graph) IsRejectingConsumers(id uint64) bool {
 		return false
 	}
 	for consumerID := range g.ListConsumers(id) {
-		if g.FindFailedProducer(g.state.Task(consumerID)) != "" {
+		if g.consumers[consumerID].mayBeRejected() && g.FindFailedProducer(g.state.Task(consumerID)) != "" {
 			return true
 		}
 	}
@@ -343,8 +365,9 @@ func (g *Graph) reviewConsumer(now int64, task *ledgerpb.Task) {
 		g.postponedTask = task
 		return
 	}
-	isReady := g.consumers[task.Id].unfinishedCount == 0 && !lifecycle.IsAwaitingApproval(task)
-	if !g.state.MayAdoptData(task) && (isReady || g.FindFailedProducer(task) != "") {
+	blocked := g.consumers[task.Id]
+	isReady := blocked.unfinishedCount == 0 && !lifecycle.IsAwaitingApproval(task)
+	if !g.state.MayAdoptData(task) && (isReady || blocked.mayBeRejected() && g.FindFailedProducer(task) != "") {
 		g.decider.ReviewBlockedTask(now, task)
 	}
 }
@@ -414,4 +437,13 @@ func (g *Graph) relaxProducer(now int64, node *producer) {
 	} else if neededBy != task.NeededBy {
 		g.decider.ExpediteTask(now, task, neededBy)
 	}
+}
+
+func getMaxFailedCount(task *ledgerpb.Task) int {
+	tolerance := task.Spec.Pipeline.Tolerance
+	if ledger.IsBlocked(task) && len(ledger.GetResumePoint(task).GetContent().GetStateTree()) > 0 {
+		// A restore has made a dependency run again, whose outputs the saved state has seen.
+		return len(tolerance.GetFailedRequestIds())
+	}
+	return int(tolerance.GetMaxFailedCount())
 }

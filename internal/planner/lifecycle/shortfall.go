@@ -41,11 +41,3 @@ func GetImmediateFootprint(now int64, task *ledgerpb.Task, cell *ledger.Cell, oc
 	}
 	return footprint
 }
-
-// KeepsDevices reports whether the devices that task holds on the named cell are unavailable to an instance that begins at start.
-func KeepsDevices(now int64, task *ledgerpb.Task, cellName string, start int64) bool {
-	if task.Lease != nil && task.Cell == cellName {
-		return false
-	}
-	return IsImmediate(now, start) || start < ledger.GetOccupation(task, cellName).End
-}

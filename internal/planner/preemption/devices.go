@@ -11,11 +11,18 @@ import (
 
 // findDeviceShortfall returns what task lacks of particular devices after the plan's evictions. Fractions can block devices whose sum would suffice.
 func (c *Plan) findDeviceShortfall(task *ledgerpb.Task, occupation timeline.Grant) timeline.Shortfall {
-	table := ledger.NewDeviceTable(c.Cell, func(other *ledgerpb.Task) bool {
-		isEvicted := slices.ContainsFunc(c.candidates, func(candidate candidateTask) bool { return candidate.task.Id == other.Id && candidate.eviction != nil })
-		return other.Id != task.Id && !isEvicted && lifecycle.KeepsDevices(c.now, other, c.Cell.Name, occupation.Start)
+	return lifecycle.FindDeviceShortfall(c.now, task, c.Cell, occupation, func(other *ledgerpb.Task) bool {
+		return slices.ContainsFunc(c.candidates, func(candidate candidateTask) bool { return candidate.task.Id == other.Id && candidate.eviction != nil })
 	})
-	return timeline.NewLoad(timeline.Devices, occupation.Load.Get(timeline.Devices)).FindShortfall(timeline.NewLoad(timeline.Devices, table.GetAvailable(task.Tenant)))
+}
+
+// getDeviceRelief returns what evicting the candidate frees at any time of occupation, or at present.
+func (c *Plan) getDeviceRelief(candidate *candidateTask, occupation timeline.Grant) timeline.Load {
+	held := c.getOccupation(candidate)
+	if ledger.IsStarted(candidate.task) || held.Start < occupation.End && occupation.Start < held.End {
+		return held.Load
+	}
+	return timeline.Load{}
 }
 
 // findDeviceClaim returns the claim of an arrival that was assigned a device of task, a lease, for which that device has no room left.

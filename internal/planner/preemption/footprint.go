@@ -64,7 +64,7 @@ func (c *Plan) evictCandidates(task *ledgerpb.Task, occupation timeline.Grant) b
 		}
 		shortfallTime = occupation.Start
 		if shortfall = immediateFootprint.FindShortfall(vacancy); !shortfall.IsFound() && occupation.Load.Get(timeline.Devices) > 0 {
-			shortfall = c.findDeviceShortfall(task, occupation)
+			return c.findDeviceShortfall(task, occupation), func(candidate *candidateTask) timeline.Load { return c.getDeviceRelief(candidate, occupation) }
 		}
 		return shortfall, c.getImmediateRelief
 	}

@@ -38,3 +38,18 @@ func ShortenPlan(state *ledger.State, now int64, task *ledgerpb.Task, isStage bo
 	task.Prediction, task.ExtraWork = planned.Prediction, planned.ExtraWork
 	return true
 }
+
+// PlanDeclaration returns a copy of task, a new record, without its shortened plan. It returns nil if it has none, or if the declaration would miss its deadline.
+func PlanDeclaration(now int64, task *ledgerpb.Task) *ledgerpb.Task {
+	spec := task.Spec
+	if task.Prediction.GetInitialDuration() == 0 || spec.Duration-ledger.EstimateWorkDone(task, now)/spec.Power > computeAvailableTime(now, task) {
+		return nil
+	}
+	whole := lifecycle.CopyTask(task)
+	whole.Revision, whole.ExtraWork, whole.Prediction = task.Revision, max(0, task.ExtraWork), ledger.CopyMessage(task.Prediction)
+	whole.Prediction.InitialDuration = 0
+	if whole.EstimatedDuration < spec.Duration {
+		whole.EstimatedDuration = 0
+	}
+	return whole
+}

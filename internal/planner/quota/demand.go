@@ -36,14 +36,17 @@ func (d *division) serveWaiters() (hasClaim bool) {
 		return cmp.Or(cmp.Compare(b.Priority, a.Priority), cmp.Compare(a.Rank, b.Rank))
 	})
 	var claimants []use
-	var blocked *use
-	var blockedWait int64
+	// The first waiter that lacks devices holds back only those that need devices.
+	var blocked, blockedForDevices blocker
 	for _, waiter := range queue {
 		if len(claimants) > 0 && waiter.Priority < claimants[0].Priority {
 			break
 		}
-		hasFirstPriority := blocked == nil || waiter.Priority == blocked.Priority
-		mayOvertake := blocked == nil || waiter.Duration <= blockedWait && (hasFirstPriority || waiter.HasStarted)
+		hasFirstPriority, mayOvertake := blocked.compareWaiter(waiter)
+		if waiter.amount[ledger.QuotaDevices] > 0 {
+			hasEqualPriority, isShort := blockedForDevices.compareWaiter(waiter)
+			hasFirstPriority, mayOvertake = hasFirstPriority && hasEqualPriority, mayOvertake && isShort
+		}
 		// After a claim, the spare quota includes what is not free yet.
 		fits := len(claimants) == 0 && waiter.amount.FitsIn(d.spare)
 		switch {
@@ -53,16 +56,41 @@ func (d *division) serveWaiters() (hasClaim bool) {
 		case !fits && waiter.HasPlacement && hasFirstPriority && d.selectVictims(waiter):
 			d.allotSpare(waiter.shard, waiter.amount)
 			waiter.shard.claimed, claimants = waiter.shard.claimed.Plus(waiter.amount), append(claimants, waiter)
-		case blocked == nil && waiter.Priority != OverrunPriority:
-			blocked, blockedWait = &waiter, d.estimateWait(waiter)
+		case waiter.Priority == OverrunPriority:
+		case waiter.amount[ledger.QuotaDevices] > max(0, d.spare[ledger.QuotaDevices]) || waiter.amount[ledger.QuotaDevices] > 0 && blockedForDevices.QuotaUse != nil:
+			if blockedForDevices.QuotaUse == nil {
+				blockedForDevices = blocker{waiter, d.estimateWait(waiter)}
+				blockedForDevices.amount = ledger.QuotaAmount{ledger.QuotaDevices: waiter.amount[ledger.QuotaDevices]}
+			}
+		case blocked.QuotaUse == nil:
+			blocked = blocker{waiter, d.estimateWait(waiter)}
 		}
 	}
 	if len(claimants) > 0 {
 		d.reclaimQuota(claimants)
-	} else if blocked != nil {
-		d.collectQuota(*blocked)
+		return true
 	}
-	return len(claimants) > 0
+	for _, first := range [...]blocker{blocked, blockedForDevices} {
+		if first.QuotaUse != nil {
+			d.collectQuota(first.use)
+		}
+	}
+	return false
+}
+
+// blocker is the first waiter that does not fit, and its result of estimateWait. It is zero while there is none.
+type blocker struct {
+	use
+	wait int64
+}
+
+// compareWaiter reports whether waiter, which follows b in the queue, has its priority, and may start before it.
+func (b blocker) compareWaiter(waiter use) (hasEqualPriority, mayOvertake bool) {
+	if b.QuotaUse == nil {
+		return true, true
+	}
+	hasEqualPriority = waiter.Priority == b.Priority
+	return hasEqualPriority, waiter.Duration <= b.wait && (hasEqualPriority || waiter.HasStarted)
 }
 
 // collectQuota gives waiter, which does not fit, the spare quota and then what the other shards free.

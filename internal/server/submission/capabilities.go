@@ -7,7 +7,9 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
 // listCapableShards returns the shards whose last probe has shown a cell that meets the requirements of spec, or nil if it has none.
@@ -16,8 +18,7 @@ func (r *Router) listCapableShards(current *directory.View, spec *ledgerpb.Spec)
 		return nil
 	}
 	isCapable := func(class *ledgerpb.CellClass) bool {
-		return (len(spec.Platforms) == 0 || slices.Contains(spec.Platforms, class.Platform)) && ledger.MeetsRequirements(class, spec) &&
-			spec.Resources.GetThousandths() <= ledger.WholeDevice*class.Devices.GetCount()
+		return isSelected(class, spec) && spec.Resources.GetThousandths() <= ledger.WholeDevice*class.Devices.GetCount()
 	}
 	for _, shard := range current.PopulatedShards {
 		if classes := r.shardHealth[shard].cellClasses.Load(); classes != nil && slices.ContainsFunc(*classes, isCapable) {
@@ -27,7 +28,66 @@ func (r *Router) listCapableShards(current *directory.View, spec *ledgerpb.Spec)
 	return shards
 }
 
-// refreshCapabilities probes every shard if none is known to meet the requirements of one of submissions.
+func isSelected(class *ledgerpb.CellClass, spec *ledgerpb.Spec) bool {
+	return (len(spec.Platforms) == 0 || slices.Contains(spec.Platforms, class.Platform)) && ledger.MeetsRequirements(class, spec)
+}
+
+// compareCellSize reports whether the last probe of shard has shown a cell that spec may use and that is large enough, or only smaller ones.
+// Both are false for a shard without such a cell, and before its first probe.
+func (r *Router) compareCellSize(shard uint32, spec *ledgerpb.Spec) (isLargeEnough, isTooSmall bool) {
+	if classes := r.shardHealth[shard].cellClasses.Load(); classes != nil {
+		for _, class := range *classes {
+			if !isSelected(class, spec) {
+				continue
+			}
+			if planner.IsWithinClassRating(spec, class) {
+				return true, false
+			}
+			isTooSmall = true
+		}
+	}
+	return false, isTooSmall
+}
+
+// narrowToLargeShards returns those of shards that are large enough for spec at its lowest power, and then at the power that its deadline needs.
+func (r *Router) narrowToLargeShards(shards []uint32, spec *ledgerpb.Spec) []uint32 {
+	if shards = r.narrowBySize(shards, spec); len(shards) < 2 || spec.MinPower == spec.Power {
+		return shards
+	}
+	availableTime := spec.Deadline - max(spec.EarliestStart, r.shardHealth[shards[0]].ledgerTime.Load())
+	if availableTime < spec.Duration {
+		return shards
+	}
+	timely := ledger.CopyMessage(spec)
+	timely.MinPower = max(spec.MinPower, timeline.MulDiv(spec.Power, spec.Duration, max(1, availableTime)))
+	return r.narrowBySize(shards, timely)
+}
+
+// narrowBySize returns those of shards that are large enough for spec, if there are some and another is too small.
+// The result must not be modified.
+func (r *Router) narrowBySize(shards []uint32, spec *ledgerpb.Spec) []uint32 {
+	if len(shards) < 2 || !slices.ContainsFunc(shards, func(shard uint32) bool { _, isTooSmall := r.compareCellSize(shard, spec); return isTooSmall }) {
+		return shards
+	}
+	return narrowShards(shards, slices.DeleteFunc(slices.Clone(shards), func(shard uint32) bool {
+		isLargeEnough, _ := r.compareCellSize(shard, spec)
+		return !isLargeEnough
+	}))
+}
+
+// lacksLargeShard reports whether the shards that spec may use are several, and have shown only cells that are too small for it.
+func (r *Router) lacksLargeShard(current *directory.View, spec *ledgerpb.Spec) (hasSmallShard bool) {
+	for _, shard := range current.PopulatedShards {
+		isLargeEnough, isTooSmall := r.compareCellSize(shard, spec)
+		if isLargeEnough {
+			return false
+		}
+		hasSmallShard = hasSmallShard || isTooSmall
+	}
+	return hasSmallShard && (len(spec.Platforms) == 0 || len(slices.Compact(listOwners(current, spec.Platforms))) > 1)
+}
+
+// refreshCapabilities probes every shard if none is known to meet the requirements and the size of one of submissions.
 // Any other shard would reject that task for good, so it fails if a shard that has never answered may be the one.
 func (r *Router) refreshCapabilities(ctx context.Context, submissions []*Entry) error {
 	current := r.LoadView()
@@ -37,6 +97,9 @@ func (r *Router) refreshCapabilities(ctx context.Context, submissions []*Entry) 
 	}
 	err := r.ForEach(uint32(len(current.PopulatedShards)), func(index uint32) error {
 		shard := current.PopulatedShards[index]
+		if !r.IsAvailable(shard) && r.shardHealth[shard].cellClasses.Load() != nil {
+			return nil // The submissions would wait for its leader, and then go by its last probe.
+		}
 		result, err := r.Shards.Query(ctx, shard, &shardpb.Query{})
 		if err == nil {
 			r.RecordProbe(shard, result)
@@ -53,7 +116,7 @@ func (r *Router) refreshCapabilities(ctx context.Context, submissions []*Entry) 
 
 func (r *Router) lacksCapableShard(current *directory.View, entry *Entry) bool {
 	spec := entry.Command.Spec
-	return entry.Command.GroupOwner == nil && spec != nil && ledger.HasRequirements(spec) && len(r.listCapableShards(current, spec)) == 0
+	return entry.Command.GroupOwner == nil && spec != nil && (ledger.HasRequirements(spec) && len(r.listCapableShards(current, spec)) == 0 || r.lacksLargeShard(current, spec))
 }
 
 // refuseUnroutable finishes those of submissions for which refreshCapabilities fails, and returns the others.

@@ -235,6 +235,7 @@ func (r *Router) chooseGroupOwner(ctx context.Context, group groupName, members 
 	for _, entry := range members {
 		shards = narrowShards(shards, listOwners(current, entry.Command.Spec.Platforms))
 		shards = narrowShards(shards, r.listCapableShards(current, entry.Command.Spec))
+		shards = r.narrowToLargeShards(shards, entry.Command.Spec)
 	}
 	shards = narrowShards(narrowShards(shards, current.StorageShards), r.ListEligibleShards(current, first.Spec))
 	err := r.probeUnlessAnyHasCells(ctx, shards)

@@ -162,7 +162,7 @@ func (r *Router) SelectShard(shards []uint32, minPower int64, excluded ...uint32
 }
 
 // ListEligibleShards returns the shards that own a platform that spec allows.
-// It narrows them to those that meet its requirements, to storageShards if the job has data, and then to the owners
+// It narrows them to those that meet its requirements and its size, to storageShards if the job has data, and then to the owners
 // of preferred cells, unless that leaves none. The result must not be modified.
 func (r *Router) ListEligibleShards(v *directory.View, spec *ledgerpb.Spec) []uint32 {
 	shards := v.PopulatedShards
@@ -172,6 +172,7 @@ func (r *Router) ListEligibleShards(v *directory.View, spec *ledgerpb.Spec) []ui
 	if capable := r.listCapableShards(v, spec); capable != nil {
 		shards = narrowShards(shards, capable)
 	}
+	shards = r.narrowToLargeShards(shards, spec)
 	if ledger.NeedsObject(spec) && len(v.StorageShards) < len(v.PopulatedShards) {
 		shards = narrowShards(shards, v.StorageShards)
 	}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory/directorypb"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -72,18 +71,23 @@ func TestShardWhoseCellsAreTooSmallIsNotEligible(t *testing.T) {
 		Shards: []*directorypb.Shard{{}, {}}, Platforms: map[string]uint32{"p0": 0, "p1": 1},
 	}})
 	router := &Router{}
-	router.RecordProbe(0, &shardpb.QueryResult{MaxCellPower: 600_000})
-	router.RecordProbe(1, &shardpb.QueryResult{MaxCellPower: 1_800_000})
-	if shards := router.ListEligibleShards(view, &ledgerpb.Spec{Power: 500_000, MinPower: 500_000}); len(shards) != 2 {
-		t.Fatalf("eligible shards of a small task = %v, expected both", shards)
+	for shard, rating := range []*ledgerpb.CellRating{{Power: 600_000, MemoryBytes: 64}, {Power: 1_800_000, MemoryBytes: 8}} {
+		class := &ledgerpb.CellClass{Platform: fmt.Sprint("p", shard), Ratings: []*ledgerpb.CellRating{rating}}
+		router.RecordProbe(uint32(shard), &shardpb.QueryResult{MaxCellPower: rating.Power, CellClasses: []*ledgerpb.CellClass{class}})
 	}
+	for _, test := range []struct {
+		power, memoryBytes int64
+		expectedShards     []uint32
+	}{{500_000, 8, []uint32{0, 1}}, {1_000_000, 8, []uint32{1}}, {500_000, 16, []uint32{0}}, {1_000_000, 16, []uint32{0, 1}}} {
+		spec := &ledgerpb.Spec{Power: test.power, MinPower: test.power, MemoryBytes: test.memoryBytes}
 
-	// A new group goes to any of these by its hash, and never overflows.
-	shards := router.ListEligibleShards(view, &ledgerpb.Spec{Power: 1_000_000, MinPower: 1_000_000})
-
-	var violation error
-	if !slices.Equal(shards, []uint32{1}) {
-		violation = fmt.Errorf("eligible shards = %v, expected only 1", shards)
+		// A new group goes to any of these by its hash, and never overflows.
+		if shards := router.ListEligibleShards(view, spec); !slices.Equal(shards, test.expectedShards) {
+			t.Errorf("eligible shards of {%v} = %v, expected %v", spec, shards, test.expectedShards)
+		}
 	}
-	require.ExpectedFailure(t, "routing-ignores-cell-size", violation)
+	throttled := &ledgerpb.Spec{Power: 1_000_000, MinPower: 100_000, Duration: 100, Deadline: 120}
+	if shards := router.ListEligibleShards(view, throttled); !slices.Equal(shards, []uint32{1}) {
+		t.Errorf("eligible shards of a task whose deadline needs 833 W = %v, expected only 1", shards)
+	}
 }
