@@ -247,6 +247,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | The archive of an earlier cluster took over the cells | [bug-earlier-archive-takes-cells](bug-earlier-archive-takes-cells.md) |
 | A former replica hid the leader after a recovery | [bug-former-replica-hides-leader](bug-former-replica-hides-leader.md) |
 | The executor ran edited or outdated code | [bug-executor-runs-other-code](bug-executor-runs-other-code.md) |
+| A stall of a disk discarded results | [bug-disk-stall-discards-results](bug-disk-stall-discards-results.md) |
+| An interrupted `umbra run` left its task running | [bug-interrupted-run-leaves-task](bug-interrupted-run-leaves-task.md) |
+| An ingest for one platform accepted copies on others | [bug-platform-only-ingest-accepts-others](bug-platform-only-ingest-accepts-others.md) |
 | A suspended watch reported an outage | [bug-suspended-watch-reports-outage](bug-suspended-watch-reports-outage.md) |
 | A recreated cluster deleted the data of the first | [bug-recreated-cluster-deletes-data](bug-recreated-cluster-deletes-data.md) |
 | The finish of a restore deleted data that its source merely lacked | [bug-finish-deletes-unknown-data](bug-finish-deletes-unknown-data.md) |

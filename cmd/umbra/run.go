@@ -91,20 +91,42 @@ func runTask(command *cobra.Command, cluster *connection, request *taskfile.Task
 		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
 		defer stop()
 	}
-	command.SetContext(ctx)
-	result := make(chan error, 1)
-	go func() { result <- followNewTask(command, cluster, request, interrupt) }() // A write to a full pipe cannot be cancelled.
-	var err error
-	select {
-	case err = <-result:
-	case <-ctx.Done():
-		err = ctx.Err()
+	task, err := submitDespiteInterrupt(ctx, command, cluster, request)
+	if err == nil && ctx.Err() == nil {
+		result := make(chan error, 1)
+		go func() { result <- followNewTask(command, cluster, request, task, interrupt) }() // A write to a full pipe cannot be cancelled.
+		select {
+		case err = <-result:
+			if err == nil {
+				return nil
+			}
+		case <-ctx.Done():
+		}
 	}
-	if err != nil && ctx.Err() != nil {
+	if ctx.Err() != nil {
 		cancelAbandonedTask(command, cluster, request.RequestID)
 		return ctx.Err()
 	}
 	return err
+}
+
+// submitDespiteInterrupt awaits the answer for up to cancellationTimeout after the end of ctx, since a cancellation could overtake
+// an abandoned submission. It leaves ctx as the context of command.
+func submitDespiteInterrupt(ctx context.Context, command *cobra.Command, cluster *connection, request *taskfile.Task) (*umbrav1.Task, error) {
+	submitContext, abandon := context.WithCancel(context.WithoutCancel(ctx))
+	defer abandon()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(cancellationTimeout, abandon) })()
+	command.SetContext(submitContext)
+	defer command.SetContext(ctx)
+	requests := []*taskfile.Task{request}
+	tasks, err := submitTasks(command, cluster, requests)
+	if err == nil {
+		return tasks[0], nil
+	}
+	if ctx.Err() != nil {
+		fmt.Fprintf(command.ErrOrStderr(), "umbra: task %q may yet be submitted: %s\n", request.RequestID, describeError(err))
+	}
+	return nil, markUnsafeRetry(requests, err)
 }
 
 // downloadAsNewFiles writes a task's outputs to the present directory. A file that already has the right
@@ -177,22 +199,18 @@ func uploadByContent(ctx context.Context, cluster *connection, path string) (nam
 	return name, err
 }
 
-// followNewTask submits request, prints its logs, and downloads its outputs. It calls interrupt if it cannot print because a pipe is closed.
-func followNewTask(command *cobra.Command, cluster *connection, request *taskfile.Task, interrupt func()) error {
+// followNewTask prints the logs of task, the answer to request, and downloads its outputs. It calls interrupt if it cannot print because a pipe is closed.
+func followNewTask(command *cobra.Command, cluster *connection, request *taskfile.Task, task *umbrav1.Task, interrupt func()) (err error) {
 	requests := []*taskfile.Task{request}
-	tasks, err := submitTasks(command, cluster, requests)
-	if err != nil {
-		return markUnsafeRetry(requests, err)
-	}
-	if tasks[0].State == umbrav1.TaskState_TASK_STATE_REJECTED {
-		return newRunError(tasks[0])
+	if task.State == umbrav1.TaskState_TASK_STATE_REJECTED {
+		return newRunError(task)
 	}
 	follower := *cluster
 	if follower.Client, err = client.New(cluster.config, client.Options{Token: cluster.token, RetryTimeout: runOutageTimeout}); err != nil {
 		return err
 	}
 	defer follower.Close()
-	ctx, task, droppedBytes := command.Context(), tasks[0], int64(0)
+	ctx, droppedBytes := command.Context(), int64(0)
 	err = follower.ReadLogs(ctx, cluster.tenant, request.RequestID, true, func(piece *umbrav1.ReadLogsResponse) error {
 		// droppedBytes counts the standard output that the cell discarded before it was read.
 		if piece.Stream == umbrav1.LogStream_LOG_STREAM_STDOUT {

@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -13,10 +14,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
+	"google.golang.org/grpc"
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/client"
+	"github.com/kobalt-orbital/umbra/cmd/umbra/internal/taskfile"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/driver/sandbox"
 	"github.com/kobalt-orbital/umbra/internal/driver/sandbox/sandboxtest"
@@ -178,4 +185,46 @@ func TestRunBehavesLikeLocalCommand(t *testing.T) {
 			t.Errorf("total = %q with error %v, expected 7; output: %s", total, err, output)
 		}
 	})
+}
+
+func TestRunCancelsATaskWhoseSubmissionWasInTransitAtTheSignal(t *testing.T) {
+	config := require.Value(client.LoadConfig(clustertest.Start(t, devcluster.NewShape(1, 1)).ConfigPath))
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	delivered := make(chan struct{})
+	// The server gets the submission 300 ms after the signal, whether or not its caller still waits.
+	delaySubmission := func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		if !strings.Contains(method, "Submit") {
+			return invoke(ctx, method, request, reply, conn, options...)
+		}
+		interrupt()
+		result := make(chan error, 1)
+		time.AfterFunc(300*time.Millisecond, func() {
+			err := invoke(context.WithoutCancel(ctx), method, request, reply, conn, options...)
+			if result <- err; err == nil {
+				close(delivered)
+			}
+		})
+		select {
+		case err := <-result:
+			return err
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	cluster := &connection{config: config, token: config.OperatorToken, tenant: "example"}
+	cluster.Client = require.Value(client.New(config, client.Options{Token: cluster.token, DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(delaySubmission)}}))
+	defer cluster.Close()
+	request := &taskfile.Task{RequestID: "late", Spec: &umbrav1.TaskSpec{Driver: &umbrav1.TaskSpec_Synthetic{Synthetic: &umbrav1.SyntheticJob{}}}}
+	request.Spec.PowerWatts, request.Spec.Duration, request.Spec.Deadline = 10, durationpb.New(time.Hour), timestamppb.New(time.Now().Add(24*time.Hour))
+	command := &cobra.Command{}
+	command.SetContext(ctx)
+
+	err := runTask(command, cluster, request)
+
+	<-delivered
+	task := require.Value(cluster.Tasks.GetTask(t.Context(), &umbrav1.GetTaskRequest{Tenant: "example", RequestId: "late"})).Task
+	if !errors.Is(err, context.Canceled) || task.State != umbrav1.TaskState_TASK_STATE_CANCELLED {
+		t.Errorf("error = %v, state = %s, expected a cancellation", err, task.State)
+	}
 }

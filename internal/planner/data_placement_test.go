@@ -60,3 +60,16 @@ func TestPlatformOnlyArtifactIsRepairedOnItsPlatform(t *testing.T) {
 		t.Errorf("replicas = %v, expected the four cells of p1", replicas)
 	}
 }
+
+func TestPlatformOnlyIngestIsRefusedIfItsNameHasHoldersElsewhere(t *testing.T) {
+	for _, first := range []*pb.CreateArtifact{{}, {OriginCell: "p0-c0", PlatformOnly: true}} {
+		s := newTestShard(t, 3, 4)
+		newCommand := func(create *pb.CreateArtifact) *pb.Command {
+			create.SizeBytes, create.Digest = 1000, "digest"
+			return &pb.Command{Kind: &pb.Command_Artifact{Artifact: &pb.ArtifactCommand{Tenant: "default", Name: "raw", Kind: &pb.ArtifactCommand_Create{Create: create}}}}
+		}
+		s.execute(newCommand(first))
+
+		s.expectRefusal(newCommand(&pb.CreateArtifact{OriginCell: "p1-c2", PlatformOnly: true}), pb.Refusal_REFUSAL_ALREADY_EXISTS, "other platforms")
+	}
+}

@@ -79,6 +79,23 @@ func TestDiskFaultDoesNotRejectAJobWhoseExitMayBeInTransit(t *testing.T) {
 	}
 }
 
+func TestResultWithLittleSlackOutlastsAStallOfItsDisk(t *testing.T) {
+	d := newDataPlane(t, 3, 3)
+	d.advance(10 * second)
+	id := d.submit("p0-c0", func(spec *pb.Spec) {
+		spec.Duration, spec.MaxDuration, spec.Deadline = minute, minute, d.now+2*minute+5*second
+	})
+	d.advance(59 * second)
+	d.reportJobEnd(id)
+
+	d.report(&pb.Report{Cell: "p0-c0", Kind: &pb.Report_Disk{Disk: &pb.DiskReport{Fault: "a sync blocks"}}}, pb.Refusal_REFUSAL_NONE)
+	d.advance(20 * second)
+
+	if task := d.state.Task(id); task.GetEpoch() != 1 {
+		t.Errorf("task = %v, expected it to await its result", task)
+	}
+}
+
 func TestResultOutlastsAQuarantineUntilItsCellFailsToSend(t *testing.T) {
 	d := newDataPlane(t, 3, 3)
 	id := d.submit("p0-c0", func(spec *pb.Spec) { spec.Duration, spec.MaxDuration = second, second })

@@ -286,15 +286,17 @@ func (m *Monitor) abandonBlockedJob(now int64, task *ledgerpb.Task, cell *ledger
 }
 
 // hasAwaitedRecovery reports whether quarantine has lasted for as long as the task's unsaved
-// work would take to repeat, or for as long as a restart can wait and still meet the deadline.
+// work would take to repeat, or for as long as a restart can wait and still meet the deadline. A result on a faulty disk waits for the longer of the two.
 func (m *Monitor) hasAwaitedRecovery(now int64, task *ledgerpb.Task, quarantine *ledgerpb.Quarantine) bool {
 	wait := int64(maxQuarantineWait)
 	if start, end := m.computeRecoveryWindow(task); now <= end {
 		unsavedTime := (ledger.EstimateWorkDone(task, quarantine.StartedAt) - ledger.FindOffCellCheckpoint(task).GetWorkDone()) / task.Spec.Power
+		limit := min(unsavedTime, start-quarantine.StartedAt)
 		if ledger.HasJobExited(task) && quarantine.ExpiresAt == 0 {
-			unsavedTime = wait // The disk is faulty, but a full one still sends.
+			// The result has met the deadline, a full disk still sends, and most stalls end.
+			limit = max((ledger.ComputeTotalWork(task)-ledger.FindOffCellCheckpoint(task).GetWorkDone())/task.Spec.Power, start-quarantine.StartedAt)
 		}
-		wait = max(minQuarantineWait, min(wait, unsavedTime, start-quarantine.StartedAt))
+		wait = max(minQuarantineWait, min(wait, limit))
 	}
 	return now-quarantine.StartedAt >= wait
 }

@@ -131,6 +131,11 @@ func (m *Manager) createArtifact(now int64, command *ledgerpb.ArtifactCommand, e
 		if existing.HomePlatform != "" && !create.PlatformOnly {
 			return commit.Refuse(ledgerpb.Refusal_REFUSAL_ALREADY_EXISTS, "artifact %q exists with copies on platform %q only", command.Name, existing.HomePlatform)
 		}
+		// A complete artifact of the whole fleet is safer than the one that the call asks for. Any other would get its copies on the wrong platforms.
+		if origin := m.FindPlatformOf(create.OriginCell); create.PlatformOnly && origin != nil && existing.HomePlatform != origin.Name &&
+			(existing.HomePlatform != "" || existing.Content == nil) && !m.hasNoCopy(existing) {
+			return commit.Refuse(ledgerpb.Refusal_REFUSAL_ALREADY_EXISTS, "artifact %q exists for other platforms than %q; use another name, or delete it", command.Name, origin.Name)
+		}
 		if existing.Content != nil && m.state.PredatesRestore(existing.Id) && m.countCellsWithoutInventory("") > 0 {
 			return commit.Refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "the shard is being restored, and does not know yet whether cells still hold artifact %q", command.Name)
 		}
