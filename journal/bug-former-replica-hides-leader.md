@@ -6,6 +6,6 @@
 
 **Cause.** The status is that of the replica with the highest term. A recovery continues from the term of the archive's base, which can be lower, and only its generation is higher.
 
-**Fix.** Servers report the generation, and it is compared first.
+**Fix.** Servers report the generation, and it is compared first. A member of an earlier generation shows no `lastTerm`, so that a second recovery does not choose it; that was only read in the code, and has no test.
 
 **Test.** `TestFormerReplicaWithAHigherTermHidesNoLeaderAfterARecovery`.

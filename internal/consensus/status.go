@@ -103,7 +103,10 @@ func (n *Node) getMemberStatus(name string) MemberStatus {
 		status.ClockTrusted, status.DiskHealthy = n.clock.isTrusted, n.isDiskHealthy()
 		status.ClockStep, status.QuorumRoundTrip = n.clock.step, n.computeQuorumRoundTrip()
 	} else if n.isReachable(peer) {
-		status.RecoveryState, status.LastIndex, status.LastTerm = peer.getRecoveryState(), peer.pong.GetLastIndex(), peer.pong.GetLastTerm()
+		// The log of an earlier generation is void, and its term may be higher.
+		if status.RecoveryState = peer.getRecoveryState(); peer.header.GetGeneration() >= n.generation {
+			status.LastIndex, status.LastTerm = peer.pong.GetLastIndex(), peer.pong.GetLastTerm()
+		}
 		status.ClockTrusted, status.DiskHealthy = peer.pong.GetClockTrusted(), peer.pong.GetDiskHealthy()
 		status.ClockStep = time.Duration(peer.pong.GetClockStepNanoseconds())
 		status.QuorumRoundTrip = time.Duration(peer.pong.GetQuorumRoundTripNanoseconds())

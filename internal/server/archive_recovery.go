@@ -83,6 +83,13 @@ func stageArchivedShard(config Config, shardID uint32, file *backup.File, archiv
 	if err := file.InstallShard(vfs.Default, shardID, archivedPath); err != nil {
 		return errors.Join(fmt.Errorf("shard %d of the archive: %w", shardID, err), os.RemoveAll(filepath.Dir(archivedPath)))
 	}
+	// A replica cannot rejoin its peers once it is forced, so this refusal comes first.
+	path := directory.JoinShardPath(config.DataDirectory, shardID)
+	if entries, _ := os.ReadDir(path); len(entries) > 0 { // forceSoleVoter reports an unreadable replica.
+		if err := shard.CheckSameLedger(vfs.Default, path, archivedPath); err != nil {
+			return errors.Join(fmt.Errorf("%s: %w", path, err), os.RemoveAll(filepath.Dir(archivedPath)))
+		}
+	}
 	return nil
 }
 

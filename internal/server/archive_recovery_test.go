@@ -173,6 +173,9 @@ func TestRecoveryRefusesTheArchiveOfAnotherLedger(t *testing.T) {
 		t.Errorf("error = %v, expected a refusal that names both ledgers", err)
 	}
 
+	c.startServer("s0") // The refusal has changed nothing.
+	c.requireTasks("of-the-second-ledger")
+	c.killServer("s0")
 	require.NoError(t, RecoverShard(t.Context(), config, 0))
 	c.startServer("s0")
 	c.requireTasks("of-the-second-ledger")

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,6 +42,24 @@ func ReadState(fs vfs.FS, directory string) (*ledger.State, error) {
 	})
 }
 
+// CheckSameLedger returns an error if the stores in directory and archivedDirectory belong to different ledgers.
+func CheckSameLedger(fs vfs.FS, directory, archivedDirectory string) error {
+	state, err := ReadState(fs, directory)
+	if err != nil {
+		return err
+	}
+	archived, err := ReadState(fs, archivedDirectory)
+	return cmp.Or(err, checkSameLedger(state, archived))
+}
+
+func checkSameLedger(state, archived *ledger.State) error {
+	if state.CheckLedgerID(archived.GetLedgerID()) != nil && archived.CheckLedgerID(state.GetLedgerID()) != nil {
+		return fmt.Errorf("the replica has ledger_id=%d and the archive ledger_id=%d, so one is of a cluster that was created again with the same keys; "+
+			"use this cluster's archive, omit the archive, or move the replica aside", state.GetLedgerID(), archived.GetLedgerID())
+	}
+	return nil
+}
+
 // LacksCommitsOf reports whether the replica in directory lacks the last transaction of the one in committedDirectory, which has only committed ones.
 // A higher sequence does not decide that, because a forced recovery also commits the entries that a deposed leader had only proposed.
 // It returns an error if the two belong to different ledgers.
@@ -55,9 +74,8 @@ func LacksCommitsOf(fs vfs.FS, directory, committedDirectory string) (lacksCommi
 		if err != nil {
 			return err
 		}
-		if state.CheckLedgerID(committed.GetLedgerID()) != nil && committed.CheckLedgerID(state.GetLedgerID()) != nil {
-			return fmt.Errorf("the replica has ledger_id=%d and the archive ledger_id=%d, so one is of a cluster that was created again with the same keys; "+
-				"use this cluster's archive, omit the archive, or move the replica aside", state.GetLedgerID(), committed.GetLedgerID())
+		if err := checkSameLedger(state, committed); err != nil {
+			return err
 		}
 		if lacksCommits = state.Sequence() < sequence; lacksCommits {
 			return nil
