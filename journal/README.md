@@ -235,8 +235,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A rate in bytes was read as bits | [bug-byte-rate-is-read-as-bits](bug-byte-rate-is-read-as-bits.md) |
 | A change of `--catch-up` dropped the waiting occurrences | [bug-changed-catch-up-loses-occurrences](bug-changed-catch-up-loses-occurrences.md) |
 | The clients misread a server of an earlier release | [bug-clients-misread-earlier-server](bug-clients-misread-earlier-server.md) |
+| Concurrent creations exceeded the limits on schedules and webhooks | [bug-concurrent-creations-exceed-limit](bug-concurrent-creations-exceed-limit.md) |
 | Cron lost times in the hour that daylight saving time omits | [bug-cron-loses-times-in-omitted-hour](bug-cron-loses-times-in-omitted-hour.md) |
 | A server that was cut off refused the tokens of a new key | [bug-cut-off-server-refuses-new-tokens](bug-cut-off-server-refuses-new-tokens.md) |
+| A call of the executor hung in a process pool, or raised another exception | [bug-executor-cannot-spawn](bug-executor-cannot-spawn.md) |
 | A cell's fill for a gap made no progress | [bug-gap-fill-makes-no-progress](bug-gap-fill-makes-no-progress.md) |
 | A gap used up the wait for a result on a faulty disk | [bug-gap-expires-result-on-faulty-disk](bug-gap-expires-result-on-faulty-disk.md) |
 | A cell without heat blocked the commits of healthy cells | [bug-heatless-cell-blocks-commits](bug-heatless-cell-blocks-commits.md) |

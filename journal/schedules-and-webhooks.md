@@ -31,3 +31,4 @@ Measured three times on `umbra dev` with three servers of 4 threads each, on a h
 
 The deterministic simulation does not run the servers' loops, which use goroutines. `recurrence/simulation_test.go` therefore runs three rival leaders in virtual time, against modelled shards that lose a tenth of the calls or their responses,
 hold runs back by a quota, expire tasks, and are restored alone or together. It requires each task of each occurrence exactly once in the surviving history. Four planted faults show that its checks can fail.
+`webhook/simulation_test.go` does the same for events, with requeues, a failing receiver and a change feed that expires; 3,000 seeds found nothing. Both omit orbit triggers and the real submission path.

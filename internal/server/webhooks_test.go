@@ -176,3 +176,28 @@ func TestWebhookOutlastsTheChangeFeed(t *testing.T) {
 	receiver.waitForEvents(t, "cancelled", "task.rejected", "task.cancelled")
 	receiver.waitForEvents(t, "earlier")
 }
+
+func TestConcurrentCreationsKeepTheLimitOfWebhooks(t *testing.T) {
+	t.Parallel()
+	const limit = 8
+	c := startTestCluster(t, 1, provision.Options{})
+	c.startReceiver(&umbrav1.Webhook{})
+	listWebhooks := func() []*umbrav1.Webhook {
+		return require.Value(c.tenant.Webhooks.ListWebhooks(t.Context(), &umbrav1.ListWebhooksRequest{})).Webhooks
+	}
+	url := listWebhooks()[0].Url
+
+	var creations sync.WaitGroup
+	for index := range 3 * limit {
+		creations.Go(func() {
+			if _, err := c.tenant.Webhooks.CreateWebhook(t.Context(), &umbrav1.CreateWebhookRequest{Webhook: &umbrav1.Webhook{Name: fmt.Sprint("hook", index), Url: url}}); err != nil {
+				requireCode(t, codes.FailedPrecondition, err)
+			}
+		})
+	}
+	creations.Wait()
+
+	if count := len(listWebhooks()); count != limit {
+		t.Errorf("the tenant has %d webhooks, expected %d", count, limit)
+	}
+}

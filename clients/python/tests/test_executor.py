@@ -61,6 +61,25 @@ if __name__ == "__main__":
             print(executor.submit(calibration.count_offsets).result())
 """
 
+POOL_PROGRAM = """
+import multiprocessing, umbra
+class BandError(Exception):
+    def __init__(self, band, limit):
+        super().__init__(f"band {band} exceeds {limit}")
+def double(number):
+    return 2 * number
+def use_pool(function):
+    with multiprocessing.get_context("spawn").Pool(1) as pool:
+        return pool.map_async(function, [1]).get(60) + pool.map_async(double, [2]).get(60)
+def fail():
+    raise BandError(9, 8)
+if __name__ == "__main__":
+    from pixels import invert
+    with umbra.Client.from_config() as client, umbra.Executor(client, power_watts=400) as executor:
+        futures = [executor.submit(use_pool, invert), executor.submit(fail)]
+        print(futures[0].result(), repr(futures[1].exception()))
+"""
+
 
 class ExecutorTest(unittest.TestCase):
     def setUp(self) -> None:
@@ -130,6 +149,16 @@ class ExecutorTest(unittest.TestCase):
         output = subprocess.check_output([sys.executable, script], cwd=self.directory, env=environment, text=True)
 
         self.assertEqual(output, "1\nreloaded\n")
+
+    @unittest.skipUnless(Path("/usr/bin/python3").exists() or os.environ.get("CI") == "true", "jobs have no Python")
+    def test_call_spawns_processes_and_raises_any_exception(self) -> None:
+        (self.directory / "pixels.py").write_text("def invert(number): return -number")
+        (script := self.directory / "pool.py").write_text(POOL_PROGRAM)
+        environment = os.environ | {"PYTHONPATH": str(Path(umbra.__file__).parents[1])}
+
+        output = subprocess.check_output([sys.executable, script], env=environment, text=True)
+
+        self.assertRegex(output, r"^\[-1, 4\] RuntimeError.*BandError.*band 9 exceeds 8")
 
     def test_keywords_override_tenant_defaults(self) -> None:
         def update_defaults(defaults: dict[str, object]) -> None:

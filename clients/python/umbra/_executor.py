@@ -26,15 +26,17 @@ Result = TypeVar("Result")
 
 # The arguments name the modules that were sent along, which replace the job's own unless those are identical.
 # As in multiprocessing, the main module runs under another name, so that its guard holds, and sees the same sys.argv.
+# A process that the job spawns has no SentModuleFinder, so it gets links in sys.path, and the main module by its file.
 JOB_PROGRAM = """
 import filecmp, importlib.machinery, importlib.util, os, pickle, sys, traceback
 paths = {name: f"/umbra/inputs/umbra-module-{index}.py" for index, name in enumerate(sys.argv[1:])}
 call_file = open("/umbra/inputs/umbra-call", "rb")
 sys.argv = pickle.load(call_file)
+link_directory = "/tmp/umbra-modules"
 class SentModuleFinder:
     def find_spec(name, *_):
         path = paths.get("__main__" if name == "__mp_main__" else name)
-        own = path and importlib.machinery.PathFinder.find_spec(name)
+        own = path and importlib.machinery.PathFinder.find_spec(name, [p for p in sys.path if p != link_directory])
         if own and os.path.isfile(own.origin or "") and filecmp.cmp(own.origin, path, shallow=False):
             return own
         return path and importlib.util.spec_from_file_location(name, path)
@@ -45,12 +47,21 @@ for name in paths.keys() - {"__main__"}:
 if "__main__" in paths:
     spec = SentModuleFinder.find_spec("__mp_main__")
     sys.modules["__main__"] = sys.modules["__mp_main__"] = module = importlib.util.module_from_spec(spec)
+    module.__spec__ = None
     spec.loader.exec_module(module)
+for name in paths.keys() - {"__main__"}:
+    if SentModuleFinder.find_spec(name).origin == paths[name]:
+        os.makedirs(link_directory, exist_ok=True)
+        os.symlink(paths[name], f"{link_directory}/{name}.py")
+sys.path.insert(0, link_directory)
 try:
     outcome = pickle.dumps((pickle.load(call_file)(), None))
 except Exception as error:
     traceback.print_exc()
-    outcome = pickle.dumps((None, error))
+    try:
+        pickle.loads(outcome := pickle.dumps((None, error)))
+    except Exception:
+        outcome = pickle.dumps((None, RuntimeError(f"the call raised {error!r}, which pickle cannot restore")))
 with open("/umbra/state/umbra-outcome", "wb") as file:
     file.write(outcome)
 """

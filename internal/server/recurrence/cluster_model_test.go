@@ -73,6 +73,8 @@ type clusterModel struct {
 	isFaulty  bool
 	shards    []*modelShard
 	downUntil []time.Time
+	// restoredAt is the time of the last restore, which lasts for 10 s.
+	restoredAt time.Time
 	// submittedRuns has the runs that have had a task in any history. conflictingIDs has the request IDs that came with two specs.
 	submittedRuns  map[string]bool
 	conflictingIDs []string
@@ -123,7 +125,7 @@ func (m *clusterModel) restoreShard(shard uint32, backup *modelShard) {
 	if ledger.RecordLostIDs(transaction, backup.sequence); m.plantedFault != hideRestores {
 		restored.settings[transaction.Settings[0].Key] = transaction.Settings[0]
 	}
-	restored.sequence, m.shards[shard] = transaction.Sequence, restored
+	restored.sequence, m.shards[shard], m.restoredAt = transaction.Sequence, restored, now
 }
 
 // runCall calls apply with the mutex, unless the call is lost. Its faults follow from its time, shard and name, so that the order of goroutines does not change a seed.
@@ -178,7 +180,7 @@ func (m *clusterModel) ExecuteBatch(ctx context.Context, shard uint32, commands 
 func (m *clusterModel) Query(ctx context.Context, shard uint32, query *shardpb.Query) (*shardpb.QueryResult, error) {
 	result := &shardpb.QueryResult{}
 	if err := m.runCall(ctx, shard, fmt.Sprintf("%T %s", query.Kind, query.GetSettings()), func(state *modelShard) {
-		result.Time, result.Sequence = time.Now().UnixMilli(), state.sequence
+		result.Time, result.Sequence, result.Reconciling = time.Now().UnixMilli(), state.sequence, time.Since(m.restoredAt) < 10*time.Second
 		switch kind := query.Kind.(type) {
 		case *shardpb.Query_Settings:
 			result.Settings = state.listSettings(kind.Settings)

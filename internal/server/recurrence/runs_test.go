@@ -156,19 +156,30 @@ func TestSkipDropsOnlyTheOccurrencesThatPassDuringARun(t *testing.T) {
 
 func TestRunLogKeepsTheLastRunsWithinItsLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const lostCount = 8000
+		const minLoggedCount = 8000
 		schedule := newTestSchedule(time.Second)
 		schedule.Tasks = schedule.Tasks[:1]
 		schedules, model := createTestSchedule(t, 2, schedule)
 		model.selectShard = func(string) uint32 { return 1 }
 		model.restoreShard(1, model.copyShard(1)) // This makes the ids large.
-		time.Sleep(lostCount * time.Second / 2)
-		advanceFor(t, schedules, RoundInterval)
+		advanceFor(t, schedules, time.Second)
+		record := require.Value(schedules.getRecords().ReadRecord(t.Context(), testKey))
+		entry := record.Value.LastPage.Runs[0]
+		for loggedCount := 0; record.Value.PageCount < maxLogPages; loggedCount++ {
+			record.Value.PendingEntry = entry
+			if writes := require.Value(schedules.logPendingRun(t.Context(), record)); len(writes) > 0 {
+				require.Value(schedules.Shards.PutSettings(t.Context(), 0, nil, writes...))
+			}
+			if record.Value.PendingEntry = nil; record.Value.PageCount == maxLogPages && loggedCount < minLoggedCount {
+				t.Errorf("the log is full after %d runs, expected at least %d", loggedCount, minLoggedCount)
+			}
+		}
+		require.NoError(t, schedules.getRecords().WriteRecord(t.Context(), record))
 		backup := model.copyShard(1)
-		time.Sleep(lostCount * time.Second)
-		advanceFor(t, schedules, RoundInterval)
+		time.Sleep(100 * time.Second)
+		advanceFor(t, schedules, 2*RoundInterval)
 		expectedCount := len(model.shards[1].tasks)
-		if record := require.Value(schedules.getRecords().ReadRecord(t.Context(), testKey)).Value; record.PageCount <= maxLogPages || len(model.shards[0].settings) != 2+maxLogPages {
+		if record := require.Value(schedules.getRecords().ReadRecord(t.Context(), testKey)).Value; record.PageCount <= maxLogPages || len(model.shards[0].settings) != 3+maxLogPages {
 			t.Fatalf("page_count = %d with %d settings, expected a ring of %d pages that has wrapped", record.PageCount, len(model.shards[0].settings), maxLogPages)
 		}
 
@@ -179,8 +190,8 @@ func TestRunLogKeepsTheLastRunsWithinItsLimit(t *testing.T) {
 			t.Errorf("%d tasks a second after the restore, expected %d", taskCount, expectedCount+1)
 		}
 		require.NoError(t, schedules.DeleteSchedule(t.Context(), tenantstore.Call{}, testKey))
-		if settingCount := len(model.shards[0].settings); settingCount != 0 {
-			t.Errorf("%d settings outlast the schedule", settingCount)
+		if settingCount := len(model.shards[0].settings); settingCount != 1 {
+			t.Errorf("%d settings outlast the schedule, expected only the tenant's last creation", settingCount)
 		}
 	})
 }

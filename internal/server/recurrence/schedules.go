@@ -98,14 +98,21 @@ func (s *Schedules) CreateSchedule(ctx context.Context, call tenantstore.Call, k
 		if err != nil {
 			return nil, err
 		}
-		if isUnchanged, err := s.checkReplacement(ctx, record, storedBody, definition, body, mayReplace); isUnchanged || err != nil {
+		var writes []*ledgerpb.Setting
+		if record.Revision == 0 {
+			creation, err := s.getRecords().CheckRoom(ctx, key.Tenant, maxSchedulesPerTenant)
+			if err != nil {
+				return nil, err
+			}
+			writes = append(writes, creation)
+		} else if isUnchanged, err := s.checkReplacement(record, storedBody, definition, body, mayReplace); isUnchanged || err != nil {
 			return nil, err
 		}
 		if err := s.setDefinition(ctx, record.Value, definition); err != nil {
 			return nil, err
 		}
 		record.Value.Artifacts, storedBody.Value = artifacts, sealed
-		return []*ledgerpb.Setting{s.getRecords().NewWrite(record), s.getBodies().NewWrite(storedBody)}, nil
+		return append(writes, s.getRecords().NewWrite(record), s.getBodies().NewWrite(storedBody)), nil
 	}); err != nil {
 		return err
 	}
@@ -139,12 +146,9 @@ func (s *Schedules) normalizeDefinition(schedule *umbrav1.Schedule) (*umbrav1.Sc
 }
 
 // checkReplacement reports whether record and storedBody already have definition and body. Otherwise it fails unless those may be written.
-func (s *Schedules) checkReplacement(ctx context.Context, record *scheduleRecord, storedBody *tenantstore.Record[*ledgerpb.Ciphertext],
+func (s *Schedules) checkReplacement(record *scheduleRecord, storedBody *tenantstore.Record[*ledgerpb.Ciphertext],
 	definition *umbrav1.Schedule, body *serverpb.ScheduleBody, mayReplace bool,
 ) (isUnchanged bool, _ error) {
-	if record.Revision == 0 {
-		return false, s.getRecords().CheckRoom(ctx, record.Tenant, maxSchedulesPerTenant)
-	}
 	stored := record.Value.Schedule
 	previousBody, err := s.openBody(storedBody)
 	switch {

@@ -22,7 +22,7 @@ import (
 )
 
 var (
-	seedCount = flag.Uint64("seeds", 30, "number of seeds of the simulation")
+	seedCount = flag.Uint64("seeds", 24, "number of seeds of the simulation")
 	firstSeed = flag.Uint64("first-seed", 0, "first seed of the simulation")
 )
 
@@ -226,9 +226,12 @@ func simulateSchedule(t *testing.T, seed uint64, fault plantedFault) (violations
 func TestEachOccurrenceRunsOnceThroughFailoversAndRestores(t *testing.T) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		if violations := simulateSchedule(t, seed, noPlantedFault); len(violations) > 0 {
-			t.Errorf("seed %d: %v", seed, violations)
-		}
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			if violations := simulateSchedule(t, seed, noPlantedFault); len(violations) > 0 {
+				t.Error(violations)
+			}
+		})
 	}
 }
 

@@ -91,13 +91,17 @@ func (s Store[Value]) ListRecordsWithPrefix(ctx context.Context, start Key) (rec
 	return records, nil
 }
 
-// CheckRoom fails if tenant has maxCount records. Concurrent creations can exceed that by their number.
-func (s Store[Value]) CheckRoom(ctx context.Context, tenant string, maxCount int) error {
+// CheckRoom fails if tenant has maxCount records. It returns a setting to write with the new record, which conflicts with that of a concurrent creation.
+func (s Store[Value]) CheckRoom(ctx context.Context, tenant string, maxCount int) (*ledgerpb.Setting, error) {
+	lastCreation, err := s.Shards.ReadSetting(ctx, 0, fmt.Sprintf("tenants/last %s/%q", s.Kind, tenant))
+	if err != nil {
+		return nil, err
+	}
 	records, err := s.ListRecords(ctx, tenant)
 	if len(records) >= maxCount {
-		return status.Errorf(codes.FailedPrecondition, "the tenant has %d %ss, which is the limit", len(records), s.Kind)
+		return nil, status.Errorf(codes.FailedPrecondition, "the tenant has %d %ss, which is the limit", len(records), s.Kind)
 	}
-	return err
+	return &ledgerpb.Setting{Key: lastCreation.Key, Value: []byte{1}, Revision: lastCreation.Revision}, err
 }
 
 // NewWrite returns the setting that stores record if its revision is still the present one.

@@ -81,8 +81,11 @@ func (w *Webhooks) CreateWebhook(ctx context.Context, call tenantstore.Call, key
 		if err != nil || record.Revision != 0 {
 			return nil, err
 		}
-		err = w.initializeRecord(ctx, record, definition, webhook.Url)
-		return []*ledgerpb.Setting{w.getRecords().NewWrite(record)}, err
+		creation, err := w.getRecords().CheckRoom(ctx, key.Tenant, maxWebhooksPerTenant)
+		if err == nil {
+			err = w.initializeRecord(ctx, record, definition, webhook.Url)
+		}
+		return []*ledgerpb.Setting{creation, w.getRecords().NewWrite(record)}, err
 	}); err != nil {
 		return nil, err
 	}
@@ -106,7 +109,7 @@ func (w *Webhooks) CreateWebhook(ctx context.Context, call tenantstore.Call, key
 
 // initializeRecord gives record a new secret, and the present position of every shard.
 func (w *Webhooks) initializeRecord(ctx context.Context, record *webhookRecord, definition *umbrav1.Webhook, url string) error {
-	if err := cmp.Or(w.checkOrigin(ctx, definition.Url), w.getRecords().CheckRoom(ctx, record.Tenant, maxWebhooksPerTenant)); err != nil {
+	if err := w.checkOrigin(ctx, definition.Url); err != nil {
 		return err
 	}
 	record.Value = &serverpb.WebhookRecord{Webhook: definition, Positions: map[uint32]*serverpb.FeedPosition{}}
