@@ -6,6 +6,6 @@
 
 **Cause.** The simulator serves through the servers' gateway, which refuses an agent of another protocol version, although hardware uses only the public API.
 
-**Fix.** The gateway of a hardware node checks no version. The simulators of 0.3.0 and 0.4.0 still do, so the changelog has their upgrade as a step. Agents could offer them their old protocol names, but that code would exist only so that old nodes run.
+**Fix.** The gateway of a hardware node checks no version. The simulators of 0.3.0 and 0.4.0 still do, so the changelog has their upgrade as a step, and an agent's log names them as the cause. Agents could offer them their old protocol names, but that code would exist only so that old nodes run.
 
 **Test.** `TestAgentOfAnotherProtocolVersionGetsItsReadings`.

@@ -5,11 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
@@ -146,6 +149,9 @@ func (s *sensor) run() {
 		wasAttached, err := s.runStream()
 		if wasAttached {
 			failureCount = 0
+		}
+		if status.Code(err) == codes.FailedPrecondition && strings.Contains(err.Error(), "protocol version") {
+			err = fmt.Errorf("the simulator at %s is of release 0.3.0 or 0.4.0, which refuses later agents; upgrade it", a.HardwareAddress)
 		}
 		a.logConnectionFailure(failureCount, "sensor stream ended", err)
 		retry := time.NewTimer(computeRetryDelay(failureCount))
