@@ -336,6 +336,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A wait for the device quota evicted jobs without a device | [bug-device-quota-evicts-other-jobs](bug-device-quota-evicts-other-jobs.md) |
 | A job that no other cell could run was relocated | [bug-relocation-drops-immovable-job](bug-relocation-drops-immovable-job.md) |
 | An update suspended a job on lent power | [bug-critical-update-suspends-borrower](bug-critical-update-suspends-borrower.md) |
+| An eviction went on for a task that had left or lost its rank | [bug-eviction-outlives-its-cause](bug-eviction-outlives-its-cause.md) |
+| A renewed window preempted jobs for a start that it did not take | [bug-window-preempts-again](bug-window-preempts-again.md) |
+| A critical task seemed to be rejected behind lower ranks | [bug-critical-task-loses-to-lower-rank](bug-critical-task-loses-to-lower-rank.md) |
+| A call from before the stop signal used up the grace period | [bug-call-uses-up-grace-period](bug-call-uses-up-grace-period.md) |
 | A move kept a task accepted past its deadline | [bug-move-outlasts-deadline](bug-move-outlasts-deadline.md) |
 | The abort of a move at its deadline discarded a signalled job's save | [bug-deadline-abort-discards-save](bug-deadline-abort-discards-save.md) |
 | A maintenance began before the results of its jobs had left | [bug-maintenance-strands-results](bug-maintenance-strands-results.md) |

@@ -266,7 +266,8 @@ func (s *State) checkOccupancy(change *Change) error {
 		return nil
 	}
 	for _, replacement := range change.Tasks {
-		if err := findFirstError(s.checkAdmission(change, replacement.Old, replacement.New), s.checkSpec(change.Transaction.Time, replacement.Old, replacement.New), s.checkDevices(replacement.New)); err != nil {
+		if err := findFirstError(s.checkAdmission(change, replacement.Old, replacement.New), s.checkSpec(change.Transaction.Time, replacement.Old, replacement.New),
+			s.checkDiscard(replacement.Old, replacement.New), s.checkDevices(replacement.New)); err != nil {
 			return fmt.Errorf("task %d: %w", replacement.New.Id, err)
 		}
 	}

@@ -91,20 +91,13 @@ func checkPhase(old, task *ledgerpb.Task) error {
 	if task.Lease != nil && (!IsStarted(task) || phase == PhaseExited || len(task.Reservation) > 0) {
 		return fmt.Errorf("a lease in %s, or beside a reservation: %w", phase, ErrMalformed)
 	}
-	return checkEviction(old, task)
+	return checkEviction(task)
 }
 
-// checkEviction requires that an eviction has a cause, and that the release of a footprint is not postponed once the instance saves for it.
-func checkEviction(old, task *ledgerpb.Task) error {
-	previous, eviction := old.GetEviction(), task.Eviction
-	if eviction == nil {
-		return nil
-	}
-	if eviction.Cause == ledgerpb.EvictionCause_EVICTION_CAUSE_UNSPECIFIED || HasJobExited(task) {
+// checkEviction requires that an eviction has a cause.
+func checkEviction(task *ledgerpb.Task) error {
+	if eviction := task.Eviction; eviction != nil && (eviction.Cause == ledgerpb.EvictionCause_EVICTION_CAUSE_UNSPECIFIED || HasJobExited(task)) {
 		return fmt.Errorf("an eviction with cause=%s in %s: %w", eviction.Cause, task.Phase, ErrMalformed)
-	}
-	if old.GetMove() != nil && task.Move != nil && previous.GetTakesFootprint() && eviction.ReleaseAt > previous.ReleaseAt {
-		return fmt.Errorf("release_at=%d follows %d after the signal: %w", eviction.ReleaseAt, previous.ReleaseAt, ErrMalformed)
 	}
 	return nil
 }

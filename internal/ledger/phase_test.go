@@ -30,7 +30,7 @@ func TestApplyChecksPhasesLeasesAndEvictions(t *testing.T) {
 		"phase contradicts status":   {abortMove, func(task *pb.Task) { task.Phase = PhaseWaiting }, ErrMalformed},
 		"exited job runs again":      {exitJob, func(task *pb.Task) { task.Phase = PhaseActive }, ErrMalformed},
 		"release is advanced":        {setRelease(2), setRelease(1), nil},
-		"release is postponed":       {setRelease(2), setRelease(3), ErrMalformed},
+		"release is postponed":       {setRelease(2), setRelease(3), nil},
 		"lease fits":                 {abortMove, leasePower(1), nil},
 		"lease exceeds the limit":    {abortMove, leasePower(1 << 30), ErrOvercommitted},
 		"lease beside a reservation": {abortMove, func(task *pb.Task) { task.Lease = &pb.Lease{} }, ErrMalformed},

@@ -40,6 +40,11 @@ func GetRank(task *ledgerpb.Task) ledgerpb.Rank {
 	return cmp.Or(task.Rank, GetPriorityRank(task.Spec))
 }
 
+// Outranks reports whether task with rank precedes other with otherRank: by rank, then by priority, then by the earlier first start. other has started.
+func Outranks(task *ledgerpb.Task, rank ledgerpb.Rank, other *ledgerpb.Task, otherRank ledgerpb.Rank) bool {
+	return cmp.Or(cmp.Compare(rank, otherRank), cmp.Compare(task.Spec.Priority, other.Spec.Priority), cmp.Compare(other.StartedAt, cmp.Or(task.StartedAt, other.StartedAt))) > 0
+}
+
 // minSheddingSlack is the slack, in milliseconds, that a job needs to outlast
 // its cell's own enforcement of a cut, until the planner has answered that cut.
 const minSheddingSlack = 3_000

@@ -119,8 +119,8 @@ func (p *Planner) amendLiveTask(now int64, old *ledgerpb.Task, command *ledgerpb
 	case ledger.IsStarted(task) && isShortened && lifecycle.ComputeUncoveredWork(task) > 0 && now >= lifecycle.ComputeExpiry(task):
 		return refuseRejection(task)
 	case ledger.IsStarted(task):
-		if task.Lease != nil {
-			p.amendLease(now, task)
+		if task.Lease != nil && !p.amendLease(now, task) {
+			return refuseAmendment(task, "its overrun runs on a lease, and no reservation could continue it within a max_duration")
 		} else if whole := p.planDeclaration(now, task); whole != nil && task.Phase == ledger.PhaseActive && task.Eviction == nil && task.Dispatch == nil && lifecycle.IsConnected(p.state, task.Cell) {
 			if victims, isContinued := p.continueTask(now, whole, preemption.LevelDelay); isContinued {
 				task, displaced = whole, victims

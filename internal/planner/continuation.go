@@ -15,12 +15,8 @@ func (p *Planner) retryStartedTask(now int64, old *ledgerpb.Task) {
 	if p.retryOnOwnCell(now, old) || !lifecycle.IsConnected(p.state, old.Cell) || p.recallDispatch(now, old) {
 		return
 	}
-	if p.moveTask(now, old) {
-		p.reserveGracePeriod(now, old.Id)
-		return
-	}
-	if p.continueWithShorterExtension(now, old) || p.evictUninterruptibleJob(now, old) || p.followEviction(now, old) || lifecycle.GetReservationEnd(old) > now ||
-		!ledger.IsAccepting(old.Decision.Outcome) && !old.Spec.ForbidSuspension {
+	if p.moveTask(now, old) || p.continueWithShorterExtension(now, old) || p.evictUninterruptibleJob(now, old) || p.followEviction(now, old) || lifecycle.GetReservationEnd(old) > now ||
+		!ledger.IsAccepting(old.Decision.Outcome) && !old.Spec.ForbidSuspension || p.awaitsFrozenSave(now, old) {
 		return
 	}
 	task := lifecycle.CopyTask(old)
@@ -37,23 +33,38 @@ func (p *Planner) retryStartedTask(now int64, old *ledgerpb.Task) {
 	_ = p.committer.CommitTasks(now, task)
 }
 
+// awaitsFrozenSave reports whether the task's job is frozen for a save that has yet to begin, and still has the time for it.
+func (p *Planner) awaitsFrozenSave(now int64, task *ledgerpb.Task) bool {
+	return preemption.IsFrozenForSave(task) && preemption.CanSave(now, task) &&
+		now < min(task.Eviction.ReleaseAt+p.estimateSaveTime(task), lifecycle.ComputeLatestHandoff(now, task)-lifecycle.RejectionMargin)
+}
+
 // evictUninterruptibleJob gives old, a started task that no profile can cover, an eviction if it forbids suspension and has
-// none. A job that is extended and needs its stop signal then saves before its profile ends. Any other may yet exit in time, so it
-// keeps that profile, and saves afterwards if it can. It reports whether it has replaced the record.
+// none. A job that needs its stop signal then saves before its profile ends, if it is extended or can restart in time. Any other may yet
+// exit in time, so it keeps that profile, and saves afterwards if it can. It reports whether it has replaced the record.
 func (p *Planner) evictUninterruptibleJob(now int64, old *ledgerpb.Task) bool {
 	hasPower := lifecycle.GetReservationEnd(old) > now
 	if !old.Spec.ForbidSuspension || old.Eviction != nil || ledger.HasJobExited(old) || lifecycle.ComputeUncoveredWork(old) == 0 ||
-		hasPower && (!isExtended(old) || !ledger.SavesOnStopSignal(old)) {
+		hasPower && (!ledger.SavesOnStopSignal(old) || !isExtended(old) && !p.canRestartAfterProfile(now, old)) {
 		return false
 	}
 	task := lifecycle.CopyTask(old)
 	expiry := preemption.Claim{Cause: preemption.CauseExpiry, Report: p.findBlockingCause(now, task, p.fleet.cells.Get(task.Cell), false)}
-	if hasPower {
-		preemption.RecordClaim(now, task, expiry)
-	} else {
+	preemption.RecordClaim(now, task, expiry)
+	if !hasPower {
+		if ledger.SavesOnStopSignal(old) && p.startSave(now, old, expiry) {
+			return true
+		}
 		preemption.WithdrawPower(now, task, expiry)
 	}
 	return p.committer.CommitTasks(now, task) == nil
+}
+
+// canRestartAfterProfile reports whether a cell has free load for the work that remains if the task's job saves a grace period before its profile ends.
+func (p *Planner) canRestartAfterProfile(now int64, task *ledgerpb.Task) bool {
+	end := lifecycle.GetReservationEnd(task)
+	_, isFound := p.findFreePlacement(now, task, lifecycle.ComputeRemainingWork(max(now, end-task.Spec.StopGracePeriod), task), end+preemption.CaptureTime, []string{task.Cell}, nil)
+	return isFound
 }
 
 // retryOnOwnCell is the part of retryStartedTask that needs no other cell. It reports whether it has replaced the record.
@@ -127,7 +138,7 @@ func (p *Planner) continueTask(now int64, task *ledgerpb.Task, level preemption.
 		}
 		p.scratch.retainLastPlan()
 		plan = p.delayPlanForSaves(now, plan, task, level)
-		profile, displaced = plan.Incoming, plan.ListRevisions()
+		profile, displaced, task.Rank = plan.Incoming, plan.ListRevisions(), plan.Rank
 	}
 	if !keepStopReserve(now, task, profile) {
 		return nil, false
@@ -166,7 +177,8 @@ func (p *Planner) moveTask(now int64, task *ledgerpb.Task) bool {
 	for level := preemption.LevelDelay; !found && level <= p.choosePreemptionLevel(now, task); level++ {
 		if plan := p.findPreemptionPlan(now, task, now+transferTime, p.classifyTask(task, owner), level); plan != nil {
 			target, displaced = lifecycle.Placement{Cell: plan.Cell, Profile: lifecycle.ToSegments(plan.Incoming)}, plan.ListRevisions()
-			found = true
+			found, task = true, ledger.CopyMessage(task)
+			task.Rank = plan.Rank
 		}
 	}
 	return found && p.confirmMove(now, task, transferTime) &&

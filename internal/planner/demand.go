@@ -11,10 +11,7 @@ import (
 )
 
 // getMinLoad returns the load of the job at its lowest power.
-func getMinLoad(spec *ledgerpb.Spec) timeline.Load {
-	demand := timeline.Demand{Load: lifecycle.GetLoad(spec)}
-	return demand.ScaleLoad(spec.MinPower)
-}
+func getMinLoad(spec *ledgerpb.Spec) timeline.Load { return lifecycle.GetMinLoad(spec) }
 
 // isSlowed reports whether more free load on its cell could make a started task finish earlier.
 func isSlowed(task *ledgerpb.Task) bool {
@@ -117,6 +114,7 @@ func (p *Planner) adaptDemand(now int64, task *ledgerpb.Task, demand *timeline.D
 		demand.Work += computeWork(task.Spec, min(stagingTime, max(maxSuggestionHorizon, task.Spec.Deadline-now)))
 		demand.End -= p.computeMoveAllowance(task, cell)
 	}
+	demand.Work += task.Spec.Power * computeRequiredStopReserve(task, cell, demand)
 	demand.Footprint = p.computeFootprint(task, cell)
 	if ledger.IsStarted(task) {
 		// A move occupies its target from its beginning.

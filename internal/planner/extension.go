@@ -89,10 +89,18 @@ func (p *Planner) trimExtension(task *ledgerpb.Task) {
 	}
 }
 
+// getSignalLead returns how long before the end of its profile the task's job must get its stop signal to keep its work. One that may be suspended needs none.
+func getSignalLead(task *ledgerpb.Task) int64 {
+	if task.Spec.ForbidSuspension && ledger.SavesOnStopSignal(task) {
+		return task.Spec.StopGracePeriod + lifecycle.ProfilePadding
+	}
+	return 0
+}
+
 // suspendForQuota commits task, a new record whose extension exceeds the free energy quota, and takes its quota.
 // It changes nothing while the job moves, or may still exit in the padding of its profile.
 func (p *Planner) suspendForQuota(now int64, task *ledgerpb.Task) *ledgerpb.Result {
-	if task.Move != nil || task.WorkTime < lifecycle.GetReservationEnd(task) {
+	if task.Move != nil || task.WorkTime+getSignalLead(task) < lifecycle.GetReservationEnd(task) {
 		return commit.EmptyResult
 	}
 	if spec := task.Spec; spec.ForbidSuspension && spec.StopGracePeriod > 0 {

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -144,5 +143,31 @@ func TestEvictionEndsWhenItsBeneficiaryIsLoweredToTheVictimsPriority(t *testing.
 	s.execute(newUpdateCommand("other/evictor", &pb.Amendment{Priority: umbrav1.Priority_PRIORITY_BATCH}))
 	s.advance(16 * second)
 
-	require.ExpectedFailure(t, "eviction-outlives-its-cause", checkEqual("epoch of the job within its grace period", s.tasks["job"].Epoch, 1))
+	expectEqual(t, "epoch of the job within its grace period", s.tasks["job"].Epoch, 1)
+}
+
+func TestEvictionEndsWithItsWindowAlsoAfterTheSignal(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("job", 100, 10*minute, hour, asProgram, asBatch, withMemory(cellMemory), onPlatform("p0"), withGracePeriod(minute))
+	s.advance(5 * second)
+	s.submit("other/evictor", 100, 10*second, 20*second, asCritical, withMemory(cellMemory), onPlatform("p0"))
+	s.advance(4 * second)
+	s.expectSave("job")
+
+	s.cancel("other/evictor")
+
+	expectEqual(t, "scheduled eviction", ledger.HasScheduledEviction(s.tasks["job"]), false)
+}
+
+func TestBorrowerThatHasLostItsLeaseToAWindowStillYieldsItsMemory(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.submit("owner", 1500, 10*minute, 20*minute)
+	s.reportNeed("owner", 600)
+	s.submit("borrower", 1000, 5*minute, 8*minute, withMemory(cellMemory/4))
+	s.expectBorrowing("borrower", true)
+
+	s.submit("window", 100, minute, 2*minute, withMemory(cellMemory), startingAt(s.now+10*second))
+	s.advance(11 * second)
+
+	s.expectStatus("window", pb.Status_STATUS_STARTED)
 }

@@ -137,12 +137,14 @@ func (p *Planner) listQuotaExpiries(transaction *ledgerpb.Transaction, owner *te
 		now, heldPower := transaction.Time, owner.quota.GetHeld()[ledger.QuotaPower]
 		var tasks []*ledgerpb.Task
 		var revisedIDs ledger.IDSet
-		takesQuota := false
+		takenAt := int64(Never)
 		for _, task := range transaction.Tasks {
 			if task.Tenant == owner.name {
 				old := p.state.Task(task.Id)
 				heldPower += ledger.GetReservedQuota(task)[ledger.QuotaPower] - ledger.GetReservedQuota(old)[ledger.QuotaPower]
-				takesQuota = takesQuota || findQuotaStart(now, task) < findQuotaStart(now, old)
+				if start := findQuotaStart(now, task); start < findQuotaStart(now, old) {
+					takenAt = min(takenAt, start)
+				}
 				tasks = append(tasks, task)
 				revisedIDs.Add(task.Id)
 			}
@@ -170,8 +172,8 @@ func (p *Planner) listQuotaExpiries(transaction *ledgerpb.Transaction, owner *te
 		for _, task := range tasks {
 			use := timeline.Grant{Start: now, End: lifecycle.GetReservationEnd(task), Load: timeline.Load{Power: task.Spec.Power}}
 			_, time := budget.FindShortfall(use)
-			if old := p.state.Task(task.Id); !takesQuota && (isSaveDue(now, old) || task.Move != nil) {
-				time = max(time, lifecycle.GetReservationEnd(old))
+			if old := p.state.Task(task.Id); isSaveDue(now, old) || task.Move != nil {
+				time = max(time, min(takenAt, lifecycle.GetReservationEnd(old)))
 			}
 			if time < use.End {
 				if use.End = time; !yield(task, time) {
@@ -276,7 +278,7 @@ func (p *Planner) mayRenewLease(now int64, task *ledgerpb.Task) bool {
 	if ledger.IsStopping(task) || hasEnded && task.Spec.ForbidSuspension || task.Move != nil && !mayResumeDuringMove(now, task) {
 		return false
 	}
-	if hasEnded && ledger.SavesOnStopSignal(task) && !preemption.HasUnsavedWork(task) && preemption.GetReleaseTime(task) < now+task.Spec.StopGracePeriod {
+	if hasEnded && ledger.SavesOnStopSignal(task) && !preemption.HasUnsavedWork(now, task) && preemption.GetReleaseTime(task) < now+task.Spec.StopGracePeriod {
 		return false // The job could not save what it would do.
 	}
 	owner := p.getTenant(task.Tenant)

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
@@ -223,5 +222,6 @@ func TestTimeLimitThatWouldSuspendAnOverrunOnLentPowerIsRefused(t *testing.T) {
 
 	result := s.tryCommand(newUpdateCommand("job", &pb.Amendment{MaxDuration: minute}))
 
-	require.ExpectedFailure(t, "critical-update-suspends-borrower", checkEqual("refusal", result.Refusal, pb.Refusal_REFUSAL_WRONG_STATE))
+	expectEqual(t, "refusal", result.Refusal, pb.Refusal_REFUSAL_WRONG_STATE)
+	expectEqual(t, "power of the lease", ledger.FindSegment(ledger.GetProfile(s.tasks["job"]), s.now).GetPower(), 800*watt)
 }

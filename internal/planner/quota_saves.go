@@ -27,14 +27,14 @@ type quotaYield struct {
 	retryTime int64
 }
 
-// addEvictionSaves returns plan with a wait for those of its victims that displaced evicts and that
-// need power to save their state. Suspended for the quota, they could not handle their stop signals.
+// addEvictionSaves returns plan with a wait for the jobs that displaced evicts, and that need the quota of task to handle their stop signals.
 func (p *Planner) addEvictionSaves(now int64, task *ledgerpb.Task, plan quotaYield, displaced []*ledgerpb.Task) quotaYield {
-	for _, victim := range plan.victims {
-		holder := p.state.Task(victim.Id)
-		isEvicted := slices.ContainsFunc(displaced, func(other *ledgerpb.Task) bool { return other.Id == holder.Id && ledger.HasScheduledEviction(other) })
-		if isEvicted && holder.Spec.StopGracePeriod > 0 {
-			p.addQuotaSave(now, &plan, holder, lifecycle.ComputeExpiry(task)-now)
+	quotaVictims := plan.victims
+	for _, victim := range displaced {
+		job := p.state.Task(victim.Id)
+		isSuspended := p.takesQuotaOfSuspendedJob(now, task, job) && victim.Eviction.GetTakesFootprint()
+		if isSuspended || job.Spec.StopGracePeriod > 0 && ledger.HasScheduledEviction(victim) && slices.ContainsFunc(quotaVictims, func(other *ledgerpb.Task) bool { return other.Id == job.Id }) {
+			p.addQuotaSave(now, &plan, job, lifecycle.ComputeExpiry(task)-now)
 		}
 	}
 	return plan
@@ -69,15 +69,16 @@ func (p *Planner) needsQuotaSave(now int64, task *ledgerpb.Task) bool {
 	if task.Move != nil {
 		return now < task.Move.StartedAt+p.estimateSaveTime(task)
 	}
-	return preemption.CanSave(now, task) && lifecycle.IsConnected(p.state, task.Cell)
+	resumed := lifecycle.CopyTask(task)
+	p.ReserveGracePeriod(now, resumed, nil)
+	return preemption.CanSave(now, resumed) && lifecycle.IsConnected(p.state, task.Cell)
 }
 
 // startQuotaSaves begins those saves of plan that have not begun, and reports whether any is in progress.
 func (p *Planner) startQuotaSaves(now int64, plan quotaYield) (isSaving bool) {
 	for _, holder := range plan.saves {
-		evicted := ledger.CopyMessage(p.state.Task(holder.Id))
-		preemption.RecordClaim(now, evicted, preemption.Claim{Cause: preemption.CauseQuota, Report: lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED}})
-		if evicted.Move != nil || preemption.CanSave(now, evicted) && p.migrations.StartMove(now, evicted, lifecycle.Placement{}, umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED) {
+		claim := preemption.Claim{Cause: preemption.CauseQuota, Report: lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED}}
+		if current := p.state.Task(holder.Id); current.Move != nil || p.startSave(now, current, claim) {
 			isSaving = true
 		}
 	}

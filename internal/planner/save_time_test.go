@@ -121,7 +121,11 @@ func TestJobThatForbidsSuspensionSavesAfterACutHasStoppedIt(t *testing.T) {
 	s.advance(2 * second)
 	expectEqual(t, "power of the frozen job", s.sumPower("job"), 0)
 	s.execute(newMoveFailureCommand(s.tasks["job"]))
-	expectEqual(t, "whether the instance has ended after a failed save", s.tasks["job"].Epoch > 1, true)
+	s.advance(preemption.CaptureTime - 2*second)
+	s.expectSave("job")
+	s.execute(newMoveFailureCommand(s.tasks["job"]))
+	s.advance(second)
+	expectEqual(t, "whether the instance has ended after its save time", s.tasks["job"].Epoch > 1, true)
 }
 
 func newMoveFailureCommand(task *pb.Task) *pb.Command {
@@ -552,6 +556,7 @@ func TestCriticalWindowThatHasAwaitedItsPredecessorRevokesALaterOne(t *testing.T
 func TestJobThatForbidsSuspensionDoesNotAwaitEnergyQuotaOnItsCell(t *testing.T) {
 	s := newTestShard(t, 3, 1)
 	s.hasManualExits = true
+	s.publishDistantCut("p0-c0")
 	s.submit("other/window", 1500, minute, 71*second, asCritical, withoutSuspension, onPlatform("p0"), startingAt(s.now+10300))
 	job := s.submit("job", 1500, 10*second, hour, asProgram, withLongMaxDuration, withoutSuspension, withGracePeriod(2*second), onPlatform("p0"))
 	s.submit("holder", 100, hour, 2*hour, onPlatform("p1"))

@@ -115,7 +115,7 @@ func (p *Planner) fitAfterSaves(now int64, task *ledgerpb.Task, cell *cellEntry,
 }
 
 // delayProfileForSaves returns profile, a fit of demand on cell, or a later one that gives the leases that it ends their save time.
-// It returns false if the task fits only by shortening a save that has begun or is about to, and has the slack to try again after that save.
+// It returns false if the task fits only by shortening a save that has begun or is about to, or without any wait, and has the slack to try again after that save.
 func (p *Planner) delayProfileForSaves(now int64, task *ledgerpb.Task, cell *cellEntry, demand timeline.Demand, profile []timeline.Grant) ([]timeline.Grant, bool) {
 	if p.revocableCount == 0 {
 		return profile, true
@@ -146,6 +146,9 @@ func (p *Planner) delayProfileForSaves(now int64, task *ledgerpb.Task, cell *cel
 		return profile, true
 	}
 	dueSaveEnd := preemption.FindSaveEnd(p, now, task, slices.DeleteFunc(victims, func(victim preemption.Victim) bool { return !hasSignalDue(saveEnd, victim.Task) }))
+	if lifecycle.IsImmediate(now, profile[0].Start) {
+		dueSaveEnd = saveEnd // Unlike a window, an instance cannot be postponed for the save later.
+	}
 	return profile, profile[0].Start >= dueSaveEnd || now+preemption.ComputeMaxDelay(now, task) < dueSaveEnd
 }
 
@@ -199,15 +202,24 @@ func (p *Planner) MustSaveBeforeMove(now int64, task *ledgerpb.Task, target life
 	return getEnd(profile)+delay < task.Spec.Deadline
 }
 
+// startSave begins a move without a target that saves the job of old before it yields to claim, and reports whether it has.
+func (p *Planner) startSave(now int64, old *ledgerpb.Task, claim preemption.Claim) bool {
+	evicted := ledger.CopyMessage(old)
+	preemption.RecordClaim(now, evicted, claim)
+	return p.migrations.StartMove(now, evicted, lifecycle.Placement{}, claim.Report.Reason)
+}
+
 // followEviction handles a started task that no cell can cover. At Eviction.SignalAt, a move without a
 // target saves its state, so that it can continue on any cell. It reports whether it has replaced the record.
 func (p *Planner) followEviction(now int64, task *ledgerpb.Task) bool {
-	if p.resumeForSave(now, task) {
-		return true
+	signalAt := cmp.Or(task.Eviction.GetSignalAt(), Never)
+	isAwaited := ledger.HasScheduledEviction(task) && task.Lease == nil && len(getProfileUntilRelease(now, task)) == 0 && p.isAwaitedToSave(now, task)
+	if isAwaited {
+		signalAt = now
 	}
-	retry := max(cmp.Or(task.Eviction.GetSignalAt(), Never), p.migrations.GetRetryTime(task.Id))
+	retry := max(signalAt, p.migrations.GetRetryTime(task.Id))
 	if retry <= now {
-		if preemption.CanSave(now, task) && p.migrations.StartMove(now, task, lifecycle.Placement{}, task.Eviction.Reason) {
+		if (isAwaited || preemption.CanSave(now, task)) && p.migrations.StartMove(now, task, lifecycle.Placement{}, task.Eviction.Reason) {
 			return true
 		}
 		retry = now + minRetryDelay
@@ -278,43 +290,16 @@ func (p *Planner) isAwaitedToSave(now int64, task *ledgerpb.Task) bool {
 		task.Eviction.ReleaseAt <= now+preemption.MinPowerWait+p.estimateSaveTime(task)
 }
 
-// resumeForSave gives old, if it is a suspended job for which isAwaitedToSave holds, the power for its grace period by postponing others. It reports whether it has.
-func (p *Planner) resumeForSave(now int64, old *ledgerpb.Task) bool {
-	if !ledger.HasScheduledEviction(old) || old.Lease != nil || old.Move != nil || len(getProfileUntilRelease(now, old)) > 0 || !p.isAwaitedToSave(now, old) {
-		return false
+// ReserveGracePeriod is preemption.ReserveGracePeriod for task, a new record, if that keeps work of its job and its tenant's quota allows it.
+func (p *Planner) ReserveGracePeriod(now int64, task *ledgerpb.Task, newRecords []*ledgerpb.Task) []*ledgerpb.Task {
+	if !ledger.SavesOnStopSignal(task) || task.Phase != ledger.PhaseActive && task.Move == nil || ledger.IsInterrupted(now, task, task) {
+		return nil
 	}
-	cell := p.fleet.cells.Get(old.Cell)
-	profile := []timeline.Grant{{Start: now, End: now + old.Spec.StopGracePeriod + lifecycle.ProfilePadding, Load: getMinLoad(old.Spec)}}
-	if _, isBlocked := p.checkQuota(old, p.getTenant(old.Tenant)); isBlocked || getEnd(profile) > min(old.Eviction.ReleaseAt, old.Spec.Deadline) || p.discardsLeasedWork(now, old, cell, profile) {
-		return false
+	if lifecycle.GetGracePeriod(now, task) == 0 {
+		if _, isBlocked := p.checkQuota(task, p.getTenant(task.Tenant)); isBlocked || !preemption.HasUnsavedWork(now, task) {
+			return nil
+		}
 	}
-	postponed, isFound := preemption.MakeRoom(p.state, p.NewHost(cell.Cell), now, cell.Cell, profile[0])
-	if !isFound {
-		return false
-	}
-	task := lifecycle.CopyTask(old)
-	lifecycle.ReplaceProfile(now, task, profile)
-	lifecycle.DecideTask(now, task, preemption.GetClaim(task).Report)
-	return p.committer.CommitTasks(now, append(postponed, task)...) == nil
-}
-
-// reserveGracePeriod lengthens the reservation of the task with id, whose move has just begun, to its grace period, if the other reservations of its cell can yield that.
-func (p *Planner) reserveGracePeriod(now int64, id uint64) {
-	old := p.state.Task(id)
-	present := lifecycle.AppendGrants(nil, old.Reservation, now)
-	if !ledger.SavesOnStopSignal(old) || lifecycle.GetGracePeriod(now, old) == 0 || len(present) == 0 {
-		return
-	}
-	cell := p.fleet.cells.Get(old.Cell)
-	end := min(now+old.Spec.StopGracePeriod+lifecycle.ProfilePadding, preemption.GetReleaseTime(old), old.Spec.Deadline)
-	grant := timeline.Grant{Start: getEnd(present), End: end, Load: getMinLoad(old.Spec)}
-	profile := append(present, grant)
-	if grant.End <= grant.Start || p.discardsLeasedWork(now, old, cell, profile) {
-		return
-	}
-	if postponed, isFound := preemption.MakeRoom(p.state, p.NewHost(cell.Cell), now, cell.Cell, grant); isFound {
-		task := lifecycle.CopyTask(old)
-		lifecycle.ReplaceProfile(now, task, profile)
-		_ = p.committer.CommitTasks(now, append(postponed, task)...)
-	}
+	cell := p.state.Cell(task.Cell)
+	return preemption.ReserveGracePeriod(p.state, p.NewHost(cell), now, cell, task, newRecords)
 }

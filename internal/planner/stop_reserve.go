@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"slices"
+
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
@@ -18,6 +20,19 @@ func getStopReserve(spec *ledgerpb.Spec) int64 {
 	return ledger.OverrunGrace + spec.StopGracePeriod
 }
 
+// maxRequiredStopReserve bounds, in milliseconds, the part of a stop reserve that a new instance needs while it has slack.
+const maxRequiredStopReserve = 15_000
+
+// computeRequiredStopReserve returns the milliseconds of its stop reserve that demand, of a new instance of task on cell, must include.
+// It is 0 if a limit of the cell falls below the job's load, so the reserve makes a task wait only for other reservations.
+func computeRequiredStopReserve(task *ledgerpb.Task, cell *cellEntry, demand *timeline.Demand) int64 {
+	if !ledger.HasStopReserve(task.Spec) || !ledger.SavesOnStopSignal(task) || ledger.IsOverrunning(task) ||
+		slices.ContainsFunc(cell.Timeline.Steps(demand.Start), func(step timeline.Step) bool { return step.Start < demand.End && !demand.Load.FitsIn(step.Limit) }) {
+		return 0
+	}
+	return min(getStopReserve(task.Spec), maxRequiredStopReserve, max(0, demand.End-demand.Start-demand.Work/task.Spec.Power)/2)
+}
+
 // computeExpectedEnd returns when the task frees its reservation if its job exits after its duration: at the start of its stop reserve.
 func computeExpectedEnd(task *ledgerpb.Task) int64 {
 	end, reserve := lifecycle.GetReservationEnd(task), getStopReserve(task.Spec)
@@ -30,13 +45,14 @@ func computeExpectedEnd(task *ledgerpb.Task) int64 {
 	}
 	neededWork := ledger.ComputeTotalWork(task) - task.WorkDone + task.Spec.Power*lifecycle.GetPaddingTime(task)
 	spareTime := (ledger.SumWork(task.Reservation, start, Never) - neededWork) / max(1, last.Power)
-	return end - max(0, min(spareTime, reserve, last.End-last.Start))
+	return end - max(0, min(spareTime, reserve*task.Spec.Power/max(1, last.Power), last.End-last.Start))
 }
 
 // addStopReserve lengthens profile, a fit of demand, by as much of the task's stop reserve as is free in budget before the deadline.
 func (p *Planner) addStopReserve(now int64, task *ledgerpb.Task, cell *cellEntry, budget *timeline.Timeline, demand *timeline.Demand, profile []timeline.Grant) {
 	last := &profile[len(profile)-1]
-	reserve := timeline.Grant{Start: last.End, End: min(last.End+getStopReserve(task.Spec), task.Spec.Deadline)}
+	includedTime := max(0, min(maxRequiredStopReserve, (demand.Work-lifecycle.ComputeRemainingWork(now, task))/task.Spec.Power-lifecycle.GetPaddingTime(task)))
+	reserve := timeline.Grant{Start: last.End, End: min(last.End+getStopReserve(task.Spec)-includedTime, task.Spec.Deadline)}
 	if reserve.End <= reserve.Start {
 		return
 	}

@@ -48,7 +48,7 @@ func (p *Planner) listDueVictims(now int64, task *ledgerpb.Task) iter.Seq[*ledge
 			}
 			for old := range cell.StartedTasks {
 				isDue := old.Cell == name && preemption.GetReleaseTime(old) <= max(now, task.Reservation[0].Start)
-				if isDue && (old.Eviction.BeneficiaryId == task.Id || !footprint.FitsIn(cell.GetVacancy())) && !yield(old) {
+				if isDue && (index == 0 && old.Eviction.BeneficiaryId == task.Id || !footprint.FitsIn(cell.GetVacancy())) && !yield(old) {
 					return
 				}
 			}

@@ -20,6 +20,8 @@ type gracePeriod struct {
 	isElapsing               bool
 	// requestID is the last checkpoint request before the signal.
 	requestID uint64
+	// isInCall is set while the job waits in that request, in which it may be unable to respond. The answer renews the grace period.
+	isInCall bool
 }
 
 // stopCounting deducts the time that has elapsed until now. g may be nil.
@@ -53,6 +55,9 @@ func (c *Cell) followGracePeriod(j *job) {
 	if j.task.Move.GraceDeadline != 0 {
 		deadline = j.task.Move.GraceDeadline - c.clockOffset
 	}
+	if g := j.grace; g != nil && g.isInCall && j.answeredRequestID >= g.requestID {
+		g.remainingTime, g.isInCall = spec.StopGracePeriod, false
+	}
 	m.state = movePending
 	if c.isDue(j, deadline) || j.grace != nil && (j.grace.remainingTime <= 0 || j.hasFinalRequest()) {
 		return
@@ -69,7 +74,7 @@ func (c *Cell) followGracePeriod(j *job) {
 		return
 	default:
 		if j.grace == nil {
-			j.grace = &gracePeriod{remainingTime: spec.StopGracePeriod, requestID: j.lastRequestID}
+			j.grace = &gracePeriod{remainingTime: spec.StopGracePeriod, requestID: j.lastRequestID, isInCall: j.lastRequestID > j.answeredRequestID}
 			c.effects.SendStopSignal(j.id)
 		}
 		if c.isDue(j, c.now+j.grace.remainingTime) {

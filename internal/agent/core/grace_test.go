@@ -62,6 +62,28 @@ func TestRequestEndsTheGracePeriodAndOnlyAnAbortAnswersIt(t *testing.T) {
 	h.capture(core.PurposeRequested)
 }
 
+func TestAnswerToACallFromBeforeTheSignalRenewsTheGracePeriod(t *testing.T) {
+	h := newHarness(t)
+	task := h.startSignalledMove(func(task *pb.Task) {
+		h.put(task)
+		h.cell.RequestCheckpoint(task.Id, task.Epoch)
+		h.cell.Advance(h.now)
+		h.capture(core.PurposeRequested)
+	})
+	h.elapse(4 * second)
+	h.replicate("a", "b")
+	task.Checkpoint = takeReport(h, (*pb.Report).GetCheckpoint).Checkpoint
+	h.put(task)
+	h.cell.ApplyResult(h.now, h.lastNumber)
+
+	h.elapse(10*second - 1)
+	h.expectNoOperation(core.OperationCapture)
+	h.elapse(101)
+	if h.findOperation(core.OperationCapture) == nil {
+		t.Error("capture = nil, expected one after the renewed grace period")
+	}
+}
+
 // cutDuringGracePeriod takes the reservation of a program 4 s into its grace period, and returns it too.
 func (h *harness) cutDuringGracePeriod(modify func(*pb.Task)) (*pb.Task, []*pb.Segment) {
 	task := h.startSignalledMove(modify)

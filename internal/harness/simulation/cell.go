@@ -124,6 +124,7 @@ func (w *fleetWorkload) listCellFaults() []fault {
 		return func(duration time.Duration) func() {
 			victim := world.DrawOne(w.World, w.cells...)
 			w.Logf("victim %s", victim.name)
+			w.lastFaultyCell = victim.name
 			return inject(victim, duration)
 		}
 	}

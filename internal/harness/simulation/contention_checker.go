@@ -7,7 +7,6 @@ import (
 	"time"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -27,14 +26,17 @@ const (
 type contentionChecker struct {
 	shard       *ledgerChecker
 	tenantCount int64
-	// disturbedUntil is when the last fault or cut ceases to excuse a loss, and faultyUntil when the last fault does.
-	disturbedUntil, faultyUntil time.Duration
-	histories                   map[uint64]*taskHistory
+	// disturbedUntil is when the last fault or cut ceases to excuse a restart or a rejection.
+	disturbedUntil time.Duration
+	// cellDisturbances is by cell, and has those of the servers under "".
+	cellDisturbances map[string]disturbance
+	histories        map[uint64]*taskHistory
 	// savedRunTimes holds the run time that each captured version includes.
 	savedRunTimes map[versionKey]time.Duration
-	// gainerIDs lists the tasks that had no reservation before the present transaction, and have one in it, or that begin to move to another cell.
-	gainerIDs []uint64
 }
+
+// disturbance is until when the cuts and faults of a cell excuse a loss, and until when its faults do.
+type disturbance struct{ until, faultyUntil time.Duration }
 
 // taskHistory is what has happened to a task since its submission or its last requeue.
 type taskHistory struct {
@@ -51,9 +53,12 @@ type taskHistory struct {
 	leaseEvictorID uint64
 	// evictorID is the last task that an eviction of that instance has named, or 0.
 	evictorID uint64
-	// losingRecord is its previous record during a transaction that stops or fences that instance, and shortenedEpoch is its epoch if its evictor was an urgent higher rank then.
-	losingRecord   *ledgerpb.Task
-	shortenedEpoch uint64
+	// receivers lists the cells to which a move of that instance has sent its state.
+	receivers []string
+	// losingRecord is its previous record during a transaction that takes power or time from that instance.
+	// shortenedEpochs has the epochs in which an urgent higher rank has done so, unless a profile has covered the job since.
+	losingRecord    *ledgerpb.Task
+	shortenedEpochs map[uint64]bool
 	// lostProfileAt is when the last such transaction committed.
 	lostProfileAt time.Duration
 	// wasDrained is set if its cell has been draining since then.
@@ -66,18 +71,25 @@ type taskHistory struct {
 }
 
 func newContentionChecker(shard *ledgerChecker, tenantCount int) *contentionChecker {
-	return &contentionChecker{shard: shard, tenantCount: int64(tenantCount), histories: map[uint64]*taskHistory{}, savedRunTimes: map[versionKey]time.Duration{}}
+	return &contentionChecker{shard: shard, tenantCount: int64(tenantCount), histories: map[uint64]*taskHistory{}, savedRunTimes: map[versionKey]time.Duration{},
+		cellDisturbances: map[string]disturbance{}}
 }
 
-// recordFault notes a fault that begins now, and lasts for duration.
-func (c *contentionChecker) recordFault(duration time.Duration) {
-	c.recordDisturbance(duration)
-	c.faultyUntil = max(c.faultyUntil, c.shard.cluster.Now()+duration+disturbanceRecoveryTime)
+// recordFault notes a fault of the servers that begins now and lasts for duration.
+func (c *contentionChecker) recordFault(duration time.Duration) { c.recordCellFault("", duration) }
+
+// recordCellFault is recordFault for the named cell.
+func (c *contentionChecker) recordCellFault(cellName string, duration time.Duration) {
+	c.recordDisturbance(cellName, duration)
+	end := c.shard.cluster.Now() + duration + disturbanceRecoveryTime
+	c.cellDisturbances[cellName] = disturbance{c.cellDisturbances[cellName].until, max(c.cellDisturbances[cellName].faultyUntil, end)}
 }
 
-// recordDisturbance notes a fault or a cut that begins now, and lasts for duration.
-func (c *contentionChecker) recordDisturbance(duration time.Duration) {
-	c.disturbedUntil = max(c.disturbedUntil, c.shard.cluster.Now()+duration+disturbanceRecoveryTime)
+// recordDisturbance is recordCellFault for a fault or a cut.
+func (c *contentionChecker) recordDisturbance(cellName string, duration time.Duration) {
+	end := c.shard.cluster.Now() + duration + disturbanceRecoveryTime
+	c.disturbedUntil = max(c.disturbedUntil, end)
+	c.cellDisturbances[cellName] = disturbance{max(c.cellDisturbances[cellName].until, end), c.cellDisturbances[cellName].faultyUntil}
 	for _, history := range c.histories {
 		history.feasibleSince = 0
 	}
@@ -88,7 +100,7 @@ func (c *contentionChecker) isDisturbed() bool { return c.shard.cluster.Now() < 
 // observeTask is called before task replaces old, which may be nil.
 func (c *contentionChecker) observeTask(old, task *ledgerpb.Task) {
 	if !isLive(old) {
-		c.histories[task.Id] = &taskHistory{admittedAt: c.shard.time}
+		c.histories[task.Id] = &taskHistory{admittedAt: c.shard.time, shortenedEpochs: map[uint64]bool{}}
 	}
 	if !isLive(old) || old.Spec.Revision != task.Spec.Revision {
 		c.histories[task.Id].feasibleSince = 0
@@ -102,18 +114,13 @@ func (c *contentionChecker) observeTask(old, task *ledgerpb.Task) {
 		c.histories[task.Id].reclaimedAt = c.shard.cluster.Now()
 	}
 	history := c.histories[task.Id]
-	if task.Lease != nil {
+	if task.Lease != nil || old.GetLease() != nil && old.Epoch == task.Epoch {
 		history.leasedEpoch, history.leaseEvictorID = task.Epoch, task.Eviction.GetBeneficiaryId()
 	}
 	if occupiesMemory(old) && task.Eviction != nil {
 		history.evictorID = task.Eviction.BeneficiaryId
 	}
-	if !c.shard.hasReservation(old) && c.shard.hasReservation(task) || old.GetMove() == nil && task.Move.GetTarget() != "" {
-		c.gainerIDs = append(c.gainerIDs, task.Id)
-	}
-	if occupiesMemory(old) && getStop(old) == nil && (getStop(task) != nil || task.Epoch != old.Epoch) {
-		history.losingRecord, history.lostProfileAt = old, c.shard.cluster.Now()
-	}
+	c.observeSave(history, old, task)
 	if task.Status == ledgerpb.Status_STATUS_REJECTED {
 		c.checkRejection(task)
 	}
@@ -127,31 +134,8 @@ func (c *contentionChecker) observeTransaction() {
 		if c.shard.cells[task.Cell].GetDraining() {
 			history.wasDrained = true
 		}
-		// The cell stops the job later, when its evictor may have finished or been updated.
-		if old := history.losingRecord; old != nil {
-			instance := history.instance
-			if instance == nil || instance.task.Epoch != old.Epoch {
-				instance = &job{task: old} // The cell may yet start it before the stop arrives.
-			}
-			if c.hasUrgentEvictor(history.evictorID, instance) {
-				history.shortenedEpoch = old.Epoch
-			}
-		}
-		history.losingRecord = nil
+		c.judgeLoss(history)
 	}
-	c.gainerIDs = nil
-}
-
-// hasUrgentEvictor reports whether the task that takes the profile of instance may shorten its save.
-// An eviction that takes a lease's power names no task, so any competitor that gets a reservation in the same transaction counts.
-func (c *contentionChecker) hasUrgentEvictor(evictorID uint64, instance *job) bool {
-	if evictorID != 0 {
-		evictor := c.shard.liveTasks[evictorID]
-		return evictor != nil && c.mayShortenSave(evictor, instance)
-	}
-	return slices.ContainsFunc(c.gainerIDs, func(id uint64) bool {
-		return c.sharesBudget(c.shard.liveTasks[id], instance.task) && c.mayShortenSave(c.shard.liveTasks[id], instance)
-	})
 }
 
 // checkRestart checks that the restarts of a task are bounded. Faults and drains explain any number, and every other task explains one.
@@ -160,6 +144,7 @@ func (c *contentionChecker) checkRestart(started *job) {
 	task, history, cluster := started.task, c.histories[started.task.Id], c.shard.cluster
 	previous, previousStart, wasDrained, evictorID := history.instance, history.startedAt, history.wasDrained, history.evictorID
 	history.instance, history.startedAt, history.wasDrained, history.evictorID = started, cluster.Now(), false, 0
+	history.receivers = slices.Clone(task.Move.GetChain())
 	if previous == nil {
 		history.firstStartedAt = cluster.Now()
 		return
@@ -206,84 +191,6 @@ func (c *contentionChecker) sharesBudget(other, task *ledgerpb.Task) bool {
 	return other.Cell == task.Cell || other.Move.GetTarget() == task.Cell || other.Tenant == task.Tenant && power+work > 0
 }
 
-// checkSaveTime checks that a program which can save its state loses no work when it is stopped,
-// unless a fault, a cut, its own deadline or a higher-ranked task leaves no time for the save.
-func (c *contentionChecker) checkSaveTime(stopped *job) {
-	task, cluster := c.shard.findTask(stopped.task.RequestId), c.shard.cluster
-	isAutomatic := stopped.task.Spec.CheckpointMode == umbrav1.CheckpointMode_CHECKPOINT_MODE_AUTOMATIC
-	hasEnded := stopped.hasExited || !isLive(task) || task.FailedAttempts != stopped.task.FailedAttempts || task.RequeueCount != stopped.task.RequeueCount
-	if c.isDisturbed() || hasEnded || !isAutomatic && task.Spec.StopSignal == "" {
-		return
-	}
-	cluster.counters["saves checked"]++
-	expectedRunTime := stopped.runTime
-	switch {
-	case isAutomatic:
-	case stopped.runTimeAtResponse > 0:
-		expectedRunTime = stopped.runTimeAtResponse
-	case stopped.hasIgnoredSignal():
-		return
-	}
-	resumePoint := task.Checkpoint
-	if points := task.Recovery.GetPoints(); len(points) > 0 {
-		resumePoint = points[len(points)-1]
-	}
-	lostTime := expectedRunTime - c.savedRunTimes[getVersionKey(task.Id, resumePoint.GetContent())]
-	if lostTime <= 0 || task.Spec.Deadline-c.shard.time < maxSaveTime {
-		return
-	}
-	if epoch := c.histories[task.Id].shortenedEpoch; epoch != 0 && epoch == stopped.task.Epoch || c.hasUrgentHigherRank(stopped) {
-		cluster.counters["saves shortened by a higher rank"]++
-		return
-	}
-	cluster.Failf("save time: epoch %d on %s lost %v of work without a fault, a cut or an urgent higher rank (signalled=%t, powered for %v since): %v",
-		stopped.task.Epoch, stopped.task.Cell, lostTime, stopped.isSignalled, stopped.poweredGraceTime, taskSummary{task})
-}
-
-// hasUrgentHigherRank reports whether a competitor of the job may shorten its save.
-func (c *contentionChecker) hasUrgentHigherRank(stopped *job) bool {
-	for _, other := range c.shard.liveTasks {
-		if other.Id != stopped.task.Id && c.sharesBudget(other, stopped.task) && c.mayShortenSave(other, stopped) {
-			return true
-		}
-	}
-	return false
-}
-
-func (c *contentionChecker) isOverrunning(instance *job) bool {
-	spec := c.shard.liveTasks[instance.task.Id].Spec
-	return spec.MayOverrun && instance.runTime+programInterval >= time.Duration(spec.Duration)*time.Millisecond
-}
-
-// mayShortenSave reports whether other may outrank the job, and cannot wait for its save.
-// The checker does not compute shares, so either of two tenants' tasks, or of two critical ones, may have the higher class.
-func (c *contentionChecker) mayShortenSave(other *ledgerpb.Task, stopped *job) bool {
-	task, own := c.shard.liveTasks[stopped.task.Id], c.histories[stopped.task.Id]
-	hasLeaseRank := c.isOverrunning(stopped) || task.Lease != nil || own.leasedEpoch == stopped.task.Epoch && own.leaseEvictorID == other.Id
-	if hasLeaseRank && !c.shard.hasReservation(other) && other.Move.GetTarget() != stopped.task.Cell {
-		return false
-	}
-	history := c.histories[other.Id]
-	hasStartedEarlier := history.instance != nil && (own.instance == nil || history.firstStartedAt < own.firstStartedAt)
-	if history.instance == nil && !ledger.NeedsObject(other.Spec) { // The cell runs such a job without a driver, so it has no instance here.
-		hasStartedEarlier = other.StartedAt != 0 && other.StartedAt < task.StartedAt
-	}
-	mayOutrank := hasLeaseRank || other.Tenant != task.Tenant || isCritical(other) || other.Spec.Priority > task.Spec.Priority || other.Spec.Priority == task.Spec.Priority && hasStartedEarlier
-	end := other.Spec.Deadline
-	if windows := c.shard.cells[other.Cell].GetMaintenanceWindows(); len(windows) > 0 {
-		end = min(end, windows[0].Start)
-	}
-	// A running job that forbids suspension would lose its own work in a wait.
-	isRunning := history.instance != nil && history.instance.task.Epoch == other.Epoch && history.startedAt <= own.lostProfileAt
-	isUninterruptible := other.Spec.ForbidSuspension && (hasStartedEarlier || isRunning && other.Spec.Priority > task.Spec.Priority) && occupiesMemory(other) && own.evictorID == other.Id
-	// A restarted task repeats the extensions that it has needed.
-	work := other.Spec.Duration * other.Spec.Power
-	if other.Lease == nil {
-		work += max(0, other.ExtraWork-other.WorkDone)
-	}
-	return mayOutrank && (isUninterruptible || end-c.shard.time < work/other.Spec.MinPower+maxSaveTime+rejectionMargin)
-}
-
 func isCritical(task *ledgerpb.Task) bool {
 	return task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL
 }
@@ -295,7 +202,8 @@ func (c *contentionChecker) checkRejection(task *ledgerpb.Task) {
 		return
 	}
 	c.shard.cluster.counters["critical rejections checked"]++
-	latestStart := task.Spec.Deadline - max(rejectionMargin, task.Spec.Duration)
+	// A requeued task is known to need the extensions that it has used.
+	latestStart := task.Spec.Deadline - max(rejectionMargin, task.Spec.Duration+max(0, task.ExtraWork-task.WorkDone)/task.Spec.Power)
 	if slack := latestStart - max(history.feasibleSince, task.Spec.EarliestStart); history.feasibleSince != 0 && slack >= startMargin {
 		c.shard.cluster.Failf("rank: only lower ranks held what a critical task needed from %d ms before its latest start: %v", slack, taskSummary{task})
 	}

@@ -50,6 +50,41 @@ func (f contentionFixture) restartJob(count int) {
 
 func (f contentionFixture) stopJobFor(priority umbrav1.Priority, deadline int64) {
 	f.addTask("beneficiary", "p0-c0", priority, deadline)
+	f.requestStop(2)
+	f.checkSaveTime(f.job)
+}
+
+// stopJobBesideUrgentTask stops the job for a task with priority and ample slack. An urgent critical task has a window on cellName.
+func (f contentionFixture) stopJobBesideUrgentTask(priority umbrav1.Priority, cellName string) {
+	f.addTask("beneficiary", "p0-c0", priority, 60_000)
+	f.addTask("urgent", cellName, umbrav1.Priority_PRIORITY_CRITICAL, 15_000).Reservation = []*ledgerpb.Segment{{End: 15_000}}
+	f.requestStop(2)
+	f.checkSaveTime(f.job)
+}
+
+// stopJobDuringFault stops the job for no task, during a fault of the named cell. Its state has been sent to p0-c1.
+func (f contentionFixture) stopJobDuringFault(cellName string) {
+	f.histories[f.job.task.Id].receivers = []string{"p0-c1"}
+	f.recordCellFault(cellName, time.Second)
+	f.checkSaveTime(f.job)
+}
+
+func (f contentionFixture) stopJobDuringCut(cellName string) {
+	f.recordDisturbance(cellName, time.Second)
+	f.checkSaveTime(f.job)
+}
+
+func (f contentionFixture) stopJobBeforeDeadline(deadline int64) {
+	f.job.task.Spec.Deadline = deadline
+	f.checkSaveTime(f.job)
+}
+
+// stopJobAfterItsRecovery stops the job for no task, after a profile has ended its eviction for an urgent one.
+func (f contentionFixture) stopJobAfterItsRecovery() {
+	f.addTask("beneficiary", "p0-c0", umbrav1.Priority_PRIORITY_CRITICAL, 15_000)
+	f.job.task.Status = ledgerpb.Status_STATUS_STARTED
+	f.commitRevision("job", func(task *ledgerpb.Task) { task.Eviction = &ledgerpb.Eviction{BeneficiaryId: 2} })
+	f.commitRevision("job", func(task *ledgerpb.Task) { task.Eviction, task.Reservation = nil, []*ledgerpb.Segment{{End: 60_000}} })
 	f.checkSaveTime(f.job)
 }
 
@@ -57,6 +92,7 @@ func (f contentionFixture) stopJobFor(priority umbrav1.Priority, deadline int64)
 func (f contentionFixture) stopLeaseFor(isOverrun bool, deadline int64) {
 	f.job.task.Lease, f.job.task.Spec.MayOverrun, f.job.runTime = &ledgerpb.Lease{IsBorrowed: !isOverrun}, isOverrun, 12*time.Second
 	f.addTask("beneficiary", "p0-c0", umbrav1.Priority_PRIORITY_BATCH, deadline).Reservation = []*ledgerpb.Segment{{End: deadline}}
+	f.requestStop(0)
 	f.checkSaveTime(f.job)
 }
 
@@ -153,6 +189,7 @@ func (f contentionFixture) stopLeaseForFinishedMove(deadline int64) {
 func (f contentionFixture) stopLeaseForMove(deadline int64) {
 	f.job.task.Lease = &ledgerpb.Lease{}
 	f.startCompetitor("p0-c1", deadline).Move = &ledgerpb.Move{Target: "p0-c0"}
+	f.requestStop(0)
 	f.checkSaveTime(f.job)
 }
 
@@ -195,16 +232,19 @@ func (f contentionFixture) restartJobForExtension(count int) {
 func (f contentionFixture) stopJobForExtendedRestart(extraTime int64) {
 	task := f.addTask("beneficiary", "p0-c0", umbrav1.Priority_PRIORITY_CRITICAL, 60_000)
 	task.ExtraWork = task.Spec.Power * extraTime
+	f.requestStop(2)
 	f.checkSaveTime(f.job)
 }
 
 // stopFormerLease stops the job for an urgent batch window, after an update has ended its lease. That lease was evicted for the task with evictorID.
 func (f contentionFixture) stopFormerLease(evictorID uint64) {
-	f.addTask("beneficiary", "p0-c0", umbrav1.Priority_PRIORITY_BATCH, 15_000).Reservation = []*ledgerpb.Segment{{End: 15_000}}
+	f.job.task.Status = ledgerpb.Status_STATUS_STARTED
 	f.commitRevision("job", func(task *ledgerpb.Task) {
 		task.Lease, task.Eviction = &ledgerpb.Lease{}, &ledgerpb.Eviction{BeneficiaryId: evictorID}
 	})
 	f.commitRevision("job", func(task *ledgerpb.Task) { task.Lease = nil })
+	f.addTask("beneficiary", "p0-c0", umbrav1.Priority_PRIORITY_BATCH, 15_000).Reservation = []*ledgerpb.Segment{{End: 15_000}}
+	f.requestStop(2)
 	f.checkSaveTime(f.job)
 }
 
@@ -212,6 +252,7 @@ func (f contentionFixture) stopFormerLease(evictorID uint64) {
 func (f contentionFixture) stopJobForSyntheticPeer(startedAt int64) {
 	f.job.task.StartedAt = 500
 	f.addTask("beneficiary", "p0-c0", umbrav1.Priority_PRIORITY_STANDARD, 15_000).StartedAt = startedAt
+	f.requestStop(2)
 	f.checkSaveTime(f.job)
 }
 
@@ -299,7 +340,7 @@ func TestContentionCheckerFindsPlantedViolations(t *testing.T) {
 		"late start, evictor can wait":     {func(f contentionFixture) { f.stopJobBeforeItsStart(60_000) }, "save time:"},
 		"one more for an extension":        {func(f contentionFixture) { f.restartJobForExtension(5) }, ""},
 		"two more for an extension":        {func(f contentionFixture) { f.restartJobForExtension(6) }, "restarts:"},
-		"extensions leave no slack":        {func(f contentionFixture) { f.stopJobForExtendedRestart(40_000) }, ""},
+		"extensions leave no slack":        {func(f contentionFixture) { f.stopJobForExtendedRestart(42_000) }, ""},
 		"extensions leave slack":           {func(f contentionFixture) { f.stopJobForExtendedRestart(20_000) }, "save time:"},
 		"former lease, same evictor":       {func(f contentionFixture) { f.stopFormerLease(2) }, ""},
 		"former lease, another evictor":    {func(f contentionFixture) { f.stopFormerLease(0) }, "save time:"},
@@ -325,6 +366,18 @@ func TestContentionCheckerFindsPlantedViolations(t *testing.T) {
 		"overrun yields without urgency":   {func(f contentionFixture) { f.stopLeaseFor(true, 60_000) }, "save time:"},
 		"borrower yields to urgency":       {func(f contentionFixture) { f.stopLeaseFor(false, 15_000) }, ""},
 		"borrower yields without urgency":  {func(f contentionFixture) { f.stopLeaseFor(false, 60_000) }, "save time:"},
+		"evictor with 11 s of slack":       {func(f contentionFixture) { f.stopJobFor(critical, 22_000) }, "save time:"},
+		"urgent window behind it":          {func(f contentionFixture) { f.stopJobBesideUrgentTask(critical, "p0-c0") }, ""},
+		"urgent window elsewhere":          {func(f contentionFixture) { f.stopJobBesideUrgentTask(critical, "p0-c1") }, "save time:"},
+		"lower rank beside urgency":        {func(f contentionFixture) { f.stopJobBesideUrgentTask(batch, "p0-c0") }, "save time:"},
+		"urgency that has passed":          {contentionFixture.stopJobAfterItsRecovery, "save time:"},
+		"fault of the job's cell":          {func(f contentionFixture) { f.stopJobDuringFault("p0-c0") }, ""},
+		"fault of a receiver":              {func(f contentionFixture) { f.stopJobDuringFault("p0-c1") }, ""},
+		"fault of another cell":            {func(f contentionFixture) { f.stopJobDuringFault("p0-c2") }, "save time:"},
+		"cut of the job's cell":            {func(f contentionFixture) { f.stopJobDuringCut("p0-c0") }, ""},
+		"cut of another cell":              {func(f contentionFixture) { f.stopJobDuringCut("p0-c1") }, "save time:"},
+		"own deadline leaves no time":      {func(f contentionFixture) { f.stopJobBeforeDeadline(10_000) }, ""},
+		"own deadline leaves time":         {func(f contentionFixture) { f.stopJobBeforeDeadline(11_000) }, "save time:"},
 		"stop for a lower rank":            {func(f contentionFixture) { f.stopJobFor(batch, 15_000) }, "save time:"},
 		"ignored stop signal":              {func(f contentionFixture) { f.stopJobAfterSignal(2 * time.Second) }, ""},
 		"shortened grace period":           {func(f contentionFixture) { f.stopJobAfterSignal(time.Second) }, "save time:"},

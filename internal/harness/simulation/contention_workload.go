@@ -146,12 +146,12 @@ func (w *contentionWorkload) setQuota() {
 
 func (w *contentionWorkload) addMaintenanceWindow() {
 	notice, duration := world.DrawOne(w.World, 3*time.Second, sufficientNotice, sufficientNotice), w.DrawDuration(time.Second, 10*time.Second)
-	if notice < sufficientNotice {
-		w.checker.recordDisturbance(notice + duration)
-	}
 	start := w.getTrueTime().Add(notice)
 	maintenance := &ledgerpb.MaintenanceCommand{
 		Cell: world.DrawOne(w.World, w.cells...).name, Window: &ledgerpb.MaintenanceWindow{Start: start.UnixMilli(), End: start.Add(duration).UnixMilli()},
+	}
+	if notice < sufficientNotice {
+		w.checker.recordDisturbance(maintenance.Cell, notice+duration)
 	}
 	w.executeAsOperator("maintenance windows", &ledgerpb.Command{Kind: &ledgerpb.Command_Maintenance{Maintenance: maintenance}})
 }
@@ -167,13 +167,14 @@ func (w *contentionWorkload) injectFault() {
 	faults := slices.DeleteFunc(w.listCellFaults(), func(f fault) bool { return !slices.Contains(names, f.name) })
 	selected := world.DrawOne(w.World, append(faults, fault{name: "leadership transfer", inject: w.transferLeadership})...)
 	duration := w.DrawDuration(0, 10*time.Second)
+	w.lastFaultyCell = ""
 	if repair := selected.inject(duration); repair != nil {
 		w.counters["fault: "+selected.name]++
 		w.Logf("FAULT %s for %v", selected.name, duration)
 		if strings.HasPrefix(selected.name, "limit ") {
-			w.checker.recordDisturbance(duration)
+			w.checker.recordDisturbance(w.lastFaultyCell, duration)
 		} else {
-			w.checker.recordFault(duration)
+			w.checker.recordCellFault(w.lastFaultyCell, duration)
 		}
 		w.callLater("a repair", duration, repair)
 	}

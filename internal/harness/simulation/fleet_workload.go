@@ -26,6 +26,8 @@ type fleetWorkload struct {
 	*cluster
 	shards []*ledgerChecker
 	cells  []*cell
+	// lastFaultyCell names the cell of the last fault of listCellFaults that has one.
+	lastFaultyCell string
 	// operationLatency bounds the time of an agent's disk operation or transfer.
 	operationLatency time.Duration
 

@@ -14,7 +14,7 @@ const waitTolerance = 2 * programInterval
 func (c *contentionChecker) checkPowerWait(stopped *job) {
 	task, spec, cluster := c.shard.findTask(stopped.task.RequestId), stopped.task.Spec, c.shard.cluster
 	isHandedOff := stopped.handoff != nil && isLive(task) && ledger.CompareVersions(ledger.GetResumePoint(task).GetContent(), stopped.handoff) == 0
-	if !isHandedOff || cluster.Now() < c.faultyUntil || !ledger.SavesOnStopSignal(stopped.task) || spec.ForbidSuspension {
+	if !isHandedOff || c.isSaveDisturbed(stopped, false) || !ledger.SavesOnStopSignal(stopped.task) || spec.ForbidSuspension {
 		return
 	}
 	cluster.counters["handoffs checked"]++
@@ -27,7 +27,8 @@ func (c *contentionChecker) checkPowerWait(stopped *job) {
 		waitTime = cluster.Now() - stopped.suspendedAt
 	}
 	// Waiting for half of the slack leaves as much slack as the wait has taken.
-	end := task.Spec.Deadline - max(0, ledger.ComputeTotalWork(task)-task.WorkDone)/task.Spec.Power
+	// A restart repeats at least the lost time, which the ledger's total omits for an overrun.
+	end := task.Spec.Deadline - max(lostTime.Milliseconds(), (ledger.ComputeTotalWork(task)-task.WorkDone)/task.Spec.Power)
 	if windows := c.shard.cells[stopped.task.Cell].GetMaintenanceWindows(); len(windows) > 0 {
 		end = min(end, windows[0].Start)
 	}

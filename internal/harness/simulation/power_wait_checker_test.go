@@ -18,7 +18,7 @@ func TestCheckerFindsAMoveThatDiscardsWorkWithoutAWaitForPower(t *testing.T) {
 		"wait as long as the work":  {5 * time.Second, func(contentionFixture) {}, false},
 		"shorter wait":              {4 * time.Second, func(contentionFixture) {}, true},
 		"power has returned":        {5 * time.Second, func(f contentionFixture) { f.job.share = 1 }, true},
-		"cut":                       {0, func(f contentionFixture) { f.recordDisturbance(time.Second) }, true},
+		"cut":                       {0, func(f contentionFixture) { f.recordDisturbance("p0-c0", time.Second) }, true},
 		"fault":                     {0, func(f contentionFixture) { f.recordFault(time.Second) }, false},
 		"work is saved":             {0, func(f contentionFixture) { f.job.resumePoint = f.job.jobState }, false},
 		"suspension is forbidden":   {0, func(f contentionFixture) { f.job.task.Spec.ForbidSuspension = true }, false},

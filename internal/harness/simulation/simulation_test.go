@@ -161,11 +161,9 @@ func requireKnownViolation(t *testing.T, workload Workload, seed uint64, knownIs
 }
 
 func TestContendedJobsKeepTheirSaves(t *testing.T) {
-	for _, seed := range []uint64{9505800, 9512216, 9513525, 9517544, 9519957, 9519979} {
+	for _, seed := range []uint64{9505800, 9512216, 9513525, 9517544, 9517721, 9518060, 9519957, 9519979} {
 		require.NoError(t, Run(WorkloadContention, seed, nil).Err)
 	}
-	requireKnownViolation(t, WorkloadContention, 9518060, "contention-loses-save", "save time: epoch 1 on p0-c1 lost 750ms")
-	requireKnownViolation(t, WorkloadContention, 9517721, "move-skips-power-wait", "power wait: the move of epoch 1 from p0-c1 discarded 750ms")
 	requireKnownViolation(t, WorkloadContention, 84001884, "contention-loses-save", "restarts: task 82 ")
 }
 
@@ -174,8 +172,8 @@ func TestWindowAfterAMaintenanceDoesNotStartOnALostCell(t *testing.T) {
 }
 
 func TestPreemptionFollowsNeedAndRank(t *testing.T) {
-	requireKnownViolation(t, WorkloadContention, 91001503, "window-preempts-again", "preempts task 174 on p0-c0 for a window that already had its power")
-	requireKnownViolation(t, WorkloadSaves, 91000005, "critical-task-loses-to-lower-rank", "only lower ranks held what a critical task needed")
+	require.NoError(t, Run(WorkloadContention, 91001503, nil).Err)
+	require.NoError(t, Run(WorkloadSaves, 91000005, nil).Err)
 }
 
 func TestRestoreKeepsTheResultOfAStage(t *testing.T) {

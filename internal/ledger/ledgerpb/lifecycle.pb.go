@@ -307,10 +307,12 @@ type Eviction struct {
 	// The instance leaves the cell, instead of being suspended there.
 	TakesFootprint bool `protobuf:"varint,5,opt,name=takes_footprint,json=takesFootprint,proto3" json:"takes_footprint,omitempty"`
 	// The reason and the quantities of the decision that reports the eviction to users.
-	Reason        v1.ReasonCode `protobuf:"varint,6,opt,name=reason,proto3,enum=umbra.v1.ReasonCode" json:"reason,omitempty"`
-	Resource      v1.Resource   `protobuf:"varint,7,opt,name=resource,proto3,enum=umbra.v1.Resource" json:"resource,omitempty"`
-	Requested     int64         `protobuf:"varint,8,opt,name=requested,proto3" json:"requested,omitempty"`
-	Available     int64         `protobuf:"varint,9,opt,name=available,proto3" json:"available,omitempty"`
+	Reason    v1.ReasonCode `protobuf:"varint,6,opt,name=reason,proto3,enum=umbra.v1.ReasonCode" json:"reason,omitempty"`
+	Resource  v1.Resource   `protobuf:"varint,7,opt,name=resource,proto3,enum=umbra.v1.Resource" json:"resource,omitempty"`
+	Requested int64         `protobuf:"varint,8,opt,name=requested,proto3" json:"requested,omitempty"`
+	Available int64         `protobuf:"varint,9,opt,name=available,proto3" json:"available,omitempty"`
+	// The instance was a borrower when a window claimed its footprint, so it yields that to any rank.
+	RevokesLoan   bool `protobuf:"varint,10,opt,name=revokes_loan,json=revokesLoan,proto3" json:"revokes_loan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -408,6 +410,13 @@ func (x *Eviction) GetAvailable() int64 {
 	return 0
 }
 
+func (x *Eviction) GetRevokesLoan() bool {
+	if x != nil {
+		return x.RevokesLoan
+	}
+	return false
+}
+
 // Lease lets an instance use what the reservations of its cell and of its tenant's quota leave unused. It promises nothing.
 type Lease struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -499,7 +508,7 @@ const file_ledger_ledgerpb_lifecycle_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x14\n" +
 	"\x05power\x18\x03 \x01(\x03R\x05power\x12\x12\n" +
-	"\x04heat\x18\x04 \x01(\x03R\x04heat\"\xe3\x02\n" +
+	"\x04heat\x18\x04 \x01(\x03R\x04heat\"\x86\x03\n" +
 	"\bEviction\x121\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x1b.umbra.ledger.EvictionCauseR\x05cause\x12%\n" +
 	"\x0ebeneficiary_id\x18\x02 \x01(\x04R\rbeneficiaryId\x12\x1b\n" +
@@ -510,7 +519,9 @@ const file_ledger_ledgerpb_lifecycle_proto_rawDesc = "" +
 	"\x06reason\x18\x06 \x01(\x0e2\x14.umbra.v1.ReasonCodeR\x06reason\x12.\n" +
 	"\bresource\x18\a \x01(\x0e2\x12.umbra.v1.ResourceR\bresource\x12\x1c\n" +
 	"\trequested\x18\b \x01(\x03R\trequested\x12\x1c\n" +
-	"\tavailable\x18\t \x01(\x03R\tavailable\"\xb9\x01\n" +
+	"\tavailable\x18\t \x01(\x03R\tavailable\x12!\n" +
+	"\frevokes_loan\x18\n" +
+	" \x01(\bR\vrevokesLoan\"\xb9\x01\n" +
 	"\x05Lease\x121\n" +
 	"\bsegments\x18\x01 \x03(\v2\x15.umbra.ledger.SegmentR\bsegments\x12\x1d\n" +
 	"\n" +

@@ -102,6 +102,16 @@ func (m *Eviction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RevokesLoan {
+		i--
+		if m.RevokesLoan {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Available != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Available))
 		i--
@@ -286,6 +296,9 @@ func (m *Eviction) SizeVT() (n int) {
 	}
 	if m.Available != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Available))
+	}
+	if m.RevokesLoan {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -647,6 +660,26 @@ func (m *Eviction) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevokesLoan", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RevokesLoan = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -63,6 +63,12 @@ func GetLoad(spec *ledgerpb.Spec) timeline.Load {
 	return timeline.Load{Power: spec.Power, Heat: spec.Heat}
 }
 
+// GetMinLoad returns the job's draw at its least power.
+func GetMinLoad(spec *ledgerpb.Spec) timeline.Load {
+	demand := timeline.Demand{Load: GetLoad(spec)}
+	return demand.ScaleLoad(spec.MinPower)
+}
+
 // Placer is what the managers of the data plane need of the planner, which documents the methods.
 type Placer interface {
 	FindPlacement(now int64, task *ledgerpb.Task, remainingWork, earliestStart int64, preferredCells []string, isExcluded func(*ledger.Cell) bool) (Placement, bool)

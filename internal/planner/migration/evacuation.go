@@ -9,6 +9,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 )
 
 // handoffMargin is the milliseconds of run time that a move is expected to cost its job.
@@ -78,12 +79,30 @@ func (m *Manager) evacuateCell(now int64, cell *ledger.Cell) {
 		// unless that would save none of its work, or cost it its deadline. So is a job that is deferred anyway. Any other continues in place, and delays the drain.
 		lostWork := lifecycle.EstimateLostWork(now, task, lifecycle.InterruptionMove)
 		canMove := found || isFailing && lostWork <= task.Spec.Power*handoffMargin && !finishesOnlyInPlace(now, task) || lostWork == 0 && !ledger.IsAccepting(task.Decision.Outcome)
+		if !canMove && mustSaveForMaintenance(now, cell.Record, task) {
+			task, canMove = ledger.CopyMessage(task), true
+			preemption.RecordClaim(now, task, preemption.Claim{Cause: preemption.CauseLimit, Report: lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED}})
+		}
 		if canMove && m.beginMove(now, task, target, &ledgerpb.Move{Reason: umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED, IsEvacuation: true}, nil) {
 			pipeline = m.MeasurePipeline(now, cell.Name)
 		} else {
 			m.searchRetryTimes[task.Id] = now + moveRetryDelay
 		}
 	}
+}
+
+// mustSaveForMaintenance reports whether this is the last time at which the task's job can handle its stop signal before a maintenance of cell.
+// It saves then, also without a target, if it may still run when the maintenance begins, and can restart in time after it.
+func mustSaveForMaintenance(now int64, cell *ledgerpb.Cell, task *ledgerpb.Task) bool {
+	gracePeriod, spec := lifecycle.GetGracePeriod(now, task), task.Spec
+	if gracePeriod == 0 || !ledger.SavesOnStopSignal(task) || !cell.DrainsForMaintenance || len(cell.MaintenanceWindows) == 0 {
+		return false
+	}
+	window, end := cell.MaintenanceWindows[0], now+lifecycle.ComputeRemainingWork(now, task)/spec.Power
+	if spec.MayOverrun || spec.MaxDuration > spec.Duration {
+		end += ledger.OverrunGrace + gracePeriod
+	}
+	return now+gracePeriod+handoffMargin >= window.Start && end > window.Start && window.End+lifecycle.RejectionMargin < lifecycle.ComputeLatestHandoff(now, task)
 }
 
 // finishesOnlyInPlace reports whether the task's reservation finishes it so near its deadline that, once saved, it would be rejected instead of deferred.

@@ -19,6 +19,7 @@ import (
 type Placer interface {
 	lifecycle.Placer
 	MustSaveBeforeMove(now int64, task *ledgerpb.Task, target lifecycle.Placement, displaced []*ledgerpb.Task) bool
+	ReserveGracePeriod(now int64, task *ledgerpb.Task, newRecords []*ledgerpb.Task) []*ledgerpb.Task
 	IsEvacuationDue(now int64, cell *ledger.Cell, task *ledgerpb.Task) bool
 	RecallDispatch(now int64, old *ledgerpb.Task, reason umbrav1.ReasonCode) bool
 }

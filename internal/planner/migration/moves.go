@@ -80,17 +80,23 @@ func (m *Manager) beginMove(now int64, old *ledgerpb.Task, target lifecycle.Plac
 		target, displaced = lifecycle.Placement{}, nil
 	}
 	task := lifecycle.CopyTask(old)
-	transaction := m.committer.NewTransaction(now, append(displaced, task)...)
-	move.Attempt, move.StartedAt, move.ExpiresAt = transaction.Sequence, now, now+minMoveTimeout
-	task.Move, move.SkipsStaging, move.DiscardsWork = move, m.mustSkipStaging(task), lacksPowerToSave(now, task)
+	task.Move, move.StartedAt, move.ExpiresAt, move.SkipsStaging = move, now, now+minMoveTimeout, m.mustSkipStaging(task)
 	if target.Cell != nil {
 		move.Target, move.Reservation = target.Cell.Record.Name, target.Profile
 	}
+	postponed := m.reserveGracePeriod(now, task, displaced)
+	if move.DiscardsWork = lacksPowerToSave(now, task); move.DiscardsWork && !m.mayDiscardWork(now, old, move) {
+		return false
+	}
+	transaction := m.committer.NewTransaction(now, append(slices.Concat(displaced, postponed), task)...)
+	move.Attempt = transaction.Sequence
 	if ledger.NeedsObject(task.Spec) {
 		object := m.replicas.IncludeObject(transaction, task)
 		move.SharesStorage = m.mustShareStorage(now, object, task)
 		if !m.chooseBackplaneChain(now, object, task) && !m.chooseChain(now, object, task) {
-			m.moveRetryTimes[task.Id] = now + moveRetryDelay
+			if !move.IsEvacuation { // The retry of an evacuation delays no save, which may use a shorter chain.
+				m.moveRetryTimes[task.Id] = now + moveRetryDelay
+			}
 			return false
 		}
 		for _, name := range move.Chain {
@@ -105,6 +111,9 @@ func (m *Manager) beginMove(now int64, old *ledgerpb.Task, target lifecycle.Plac
 			if ledger.SavesOnStopSignal(task) && !m.isFailing(task.Cell) {
 				// The target's reservation assumes that the job saves, and its state may be smaller than declared.
 				move.GraceDeadline = max(move.GraceDeadline, now+lifecycle.ComputeReservedGraceTime(now, task))
+				// Without the save, the restart would be later by the unsaved work.
+				unsavedTime := lifecycle.EstimateLostWork(now, task, lifecycle.InterruptionFence) / task.Spec.Power
+				move.GraceDeadline = max(move.GraceDeadline, min(move.GraceDeadline+unsavedTime, now+task.Spec.StopGracePeriod))
 			}
 		}
 		if target.Cell != nil {

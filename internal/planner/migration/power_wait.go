@@ -30,12 +30,22 @@ func findDiscardEnd(task *ledgerpb.Task) int64 {
 	return timeline.Forever
 }
 
+// mayDiscardWork reports whether move may begin although the job of task cannot save. Without a target, that gains only on a failing cell.
+func (m *Manager) mayDiscardWork(now int64, task *ledgerpb.Task, move *ledgerpb.Move) bool {
+	if lifecycle.EstimateLostWork(now, task, lifecycle.InterruptionMove) == 0 {
+		return true
+	}
+	return !m.mayAwaitPower(now, task) && (move.Target != "" || m.isFailing(task.Cell))
+}
+
 // handleLackOfPower answers the report that the job of a moving task cannot respond to its stop signal.
 // An abort frees the target and the pipeline for the time of the wait.
 func (m *Manager) handleLackOfPower(now int64, old *ledgerpb.Task) *ledgerpb.Result {
 	task := lifecycle.WithoutMove(old)
 	switch {
 	case old.Move.DiscardsWork:
+		return commit.EmptyResult
+	case lacksPowerToSave(now, old) && m.continueGracePeriod(now, old):
 		return commit.EmptyResult
 	case !m.mayAwaitPower(now, old):
 		task.Move = ledger.CopyMessage(old.Move)
@@ -46,13 +56,33 @@ func (m *Manager) handleLackOfPower(now int64, old *ledgerpb.Task) *ledgerpb.Res
 	return m.committer.CommitResult(m.committer.NewTransaction(now, task), commit.EmptyResult)
 }
 
+// reserveGracePeriod is Placer.ReserveGracePeriod, except that a faulty cell resumes no job.
+func (m *Manager) reserveGracePeriod(now int64, task *ledgerpb.Task, newRecords []*ledgerpb.Task) []*ledgerpb.Task {
+	if lacksPowerToSave(now, task) && m.isFaulty(task.Cell) {
+		return nil
+	}
+	return m.placer.ReserveGracePeriod(now, task, newRecords)
+}
+
+// continueGracePeriod commits more power for the job of old, whose profile has ended during its grace period, and reports whether it has.
+func (m *Manager) continueGracePeriod(now int64, old *ledgerpb.Task) bool {
+	task := lifecycle.CopyTask(old)
+	postponed := m.reserveGracePeriod(now, task, nil)
+	return !lacksPowerToSave(now, task) && m.committer.CommitTasks(now, append(postponed, task)...) == nil
+}
+
+func (m *Manager) isFaulty(cellName string) bool {
+	cell := m.state.Cell(cellName).Record
+	return m.isFailing(cellName) || cell.Agent.GetSensorLost() || ledger.IsQuarantined(cell)
+}
+
 // mayAwaitPower reports whether a suspended job should wait for its power instead of restarting elsewhere from its last checkpoint.
 // It waits until [lifecycle.ComputeWaitEnd], or for a covering profile that resumes it within maxResumptionWait,
 // and for at most half of the time that a maintenance leaves, unless that profile lets it save before the maintenance, or the maintenance has begun.
 // If a restart would miss its deadline, only the wait can help it. A job on a faulty cell does not wait.
 func (m *Manager) mayAwaitPower(now int64, task *ledgerpb.Task) bool {
 	cell := m.state.Cell(task.Cell).Record
-	if task.Spec.ForbidSuspension || m.isFailing(task.Cell) || cell.Agent.GetSensorLost() || ledger.IsQuarantined(cell) {
+	if task.Spec.ForbidSuspension || m.isFaulty(task.Cell) {
 		return false
 	}
 	suspendedAt, resumeAt := max(task.Decision.DecidedAt, task.Move.GetStartedAt()), int64(timeline.Forever)
@@ -65,7 +95,7 @@ func (m *Manager) mayAwaitPower(now int64, task *ledgerpb.Task) bool {
 		}
 	}
 	transferTime := m.replicas.EstimateTransferTime(task.Cell, m.EstimateMoveBytes(task))
-	awaitsResumption := resumeAt <= now+maxResumptionWait && lifecycle.ComputeUncoveredWork(task) == 0 && lifecycle.EstimateLostWork(now, task, lifecycle.InterruptionMove) > 0
+	awaitsResumption := resumeAt <= now+maxResumptionWait && (lifecycle.ComputeUncoveredWork(task) == 0 || task.Eviction.GetSignalAt() >= resumeAt) && lifecycle.EstimateLostWork(now, task, lifecycle.InterruptionMove) > 0
 	if windows := cell.MaintenanceWindows; len(windows) > 0 {
 		latestSaveEnd := windows[0].Start - signalledTransferFactor*transferTime
 		gainsByLeaving := !awaitsResumption || now < windows[0].Start && resumeAt+task.Spec.StopGracePeriod > latestSaveEnd

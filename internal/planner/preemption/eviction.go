@@ -39,17 +39,19 @@ type Claim struct {
 	BeneficiaryID uint64
 	// Report is what the task's decision tells its tenant.
 	Report lifecycle.Cause
+	// RevokesLoan is that of ledgerpb.Eviction.
+	RevokesLoan bool
 }
 
 // GetClaim returns the claim of the task's eviction, which is not nil.
 func GetClaim(task *ledgerpb.Task) Claim {
 	eviction := task.Eviction
-	return Claim{eviction.Cause, eviction.BeneficiaryId, lifecycle.NewCause(eviction.Reason, eviction.Resource, eviction.Requested, eviction.Available)}
+	return Claim{eviction.Cause, eviction.BeneficiaryId, lifecycle.NewCause(eviction.Reason, eviction.Resource, eviction.Requested, eviction.Available), eviction.RevokesLoan}
 }
 
 func (c Claim) newEviction(releaseAt int64, takesFootprint bool) *ledgerpb.Eviction {
 	return &ledgerpb.Eviction{
-		Cause: c.Cause, BeneficiaryId: c.BeneficiaryID, ReleaseAt: releaseAt, TakesFootprint: takesFootprint,
+		Cause: c.Cause, BeneficiaryId: c.BeneficiaryID, ReleaseAt: releaseAt, TakesFootprint: takesFootprint, RevokesLoan: c.RevokesLoan && takesFootprint,
 		Reason: c.Report.Reason, Resource: c.Report.Resource, Requested: c.Report.Requested, Available: c.Report.Available,
 	}
 }
@@ -57,7 +59,7 @@ func (c Claim) newEviction(releaseAt int64, takesFootprint bool) *ledgerpb.Evict
 // newClaim returns the claim that takes the resource of shortfall.
 func newClaim(cause ledgerpb.EvictionCause, beneficiaryID uint64, shortfall timeline.Shortfall) Claim {
 	report, _ := lifecycle.ToCause(shortfall)
-	return Claim{cause, beneficiaryID, report.WithReason(reasonCodes[cause])}
+	return Claim{Cause: cause, BeneficiaryID: beneficiaryID, Report: report.WithReason(reasonCodes[cause])}
 }
 
 // IsDisplaced reports whether the task has lost its reservation to another task or a lower limit, and has none that covers it.

@@ -189,7 +189,7 @@ func (candidate *candidateTask) setPermissions(now int64, task *ledgerpb.Task, r
 	case candidate.isRunning:
 		isOutranked := candidate.rank < rank && (rank == ledger.RankCritical || ledger.IsBeyondShare(candidate.rank))
 		hasRunLess := task.StartedAt != 0 && ledger.EstimateWorkDone(candidate.task, now)/candidate.task.Spec.Power < ledger.EstimateWorkDone(task, now)/task.Spec.Power
-		candidate.canLoseProfile = canEvict && (isOutranked || candidate.rank != ledger.RankCritical && hasRunLess && outranks(task, rank, candidate))
+		candidate.canLoseProfile = canEvict && (isOutranked || candidate.rank != ledger.RankCritical && hasRunLess && ledger.Outranks(task, rank, candidate.task, candidate.rank))
 		isExempt := candidate.task.Decision.Version >= maxPostponedVersion && rank != ledger.RankCritical && task.StartedAt == 0
 		candidate.canReschedule = candidate.canLoseProfile || isPeerOrLower && !candidate.task.Spec.ForbidSuspension && candidate.slack > minInterruption && !isExempt
 	default:
@@ -197,12 +197,6 @@ func (candidate *candidateTask) setPermissions(now int64, task *ledgerpb.Task, r
 		candidate.canLoseProfile = canEvict && (isOutranked || task.StartedAt != 0 && candidate.rank != ledger.RankCritical && candidate.task.Spec.Power <= task.Spec.Power)
 		candidate.canReschedule = candidate.canLoseProfile
 	}
-}
-
-// outranks reports whether task, which has rank, precedes the started candidate: by rank, then by priority, then by the earlier first start.
-func outranks(task *ledgerpb.Task, rank ledgerpb.Rank, candidate *candidateTask) bool {
-	other := candidate.task
-	return cmp.Or(cmp.Compare(rank, candidate.rank), cmp.Compare(task.Spec.Priority, other.Spec.Priority), cmp.Compare(other.StartedAt, task.StartedAt)) > 0
 }
 
 // IsBetterThan orders plans for one task by the work that they lose, and then by when it finishes.

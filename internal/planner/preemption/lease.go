@@ -59,19 +59,37 @@ func AddPrecedingLeases(budget *timeline.Timeline, now int64, cell *ledger.Cell,
 }
 
 // allotFirmPower sets the profiles of the firm leases. Each first keeps what it has in state, and only then gets what it requests.
+// The grace period of one that is saving precedes the power that the others have beyond their least.
 func (r *reconciliation) allotFirmPower() {
 	var lessees []*occupant
 	for index := range r.occupants {
 		if o := &r.occupants[index]; HasFirmLease(o.task) {
-			r.allotPower(o, ledger.GetProfile(r.state.Task(o.task.Id)))
-			r.budget.AddProfile(o.profile)
 			lessees = append(lessees, o)
 		}
 	}
-	for _, o := range lessees {
+	allot := func(o *occupant, request []timeline.Grant) {
 		r.budget.RemoveProfile(o.profile)
-		r.allotPower(o, o.task.Lease.Segments)
+		r.allotPower(o, request)
 		r.budget.AddProfile(o.profile)
+	}
+	isSaving := func(o *occupant) bool { return o.task.Move != nil && ledger.SavesOnStopSignal(o.task) }
+	if slices.ContainsFunc(lessees, isSaving) {
+		for _, o := range lessees {
+			allot(o, listMinGrants(r.now, o.task, ledger.GetProfile(r.state.Task(o.task.Id))))
+		}
+	}
+	for _, o := range lessees {
+		if isSaving(o) {
+			allot(o, listMinGrants(r.now, o.task, o.task.Lease.Segments))
+		}
+	}
+	for _, o := range lessees {
+		if !isSaving(o) {
+			allot(o, lifecycle.AppendGrants(nil, ledger.GetProfile(r.state.Task(o.task.Id)), r.now))
+		}
+	}
+	for _, o := range lessees {
+		allot(o, lifecycle.AppendGrants(nil, o.task.Lease.Segments, r.now))
 	}
 	for _, o := range lessees {
 		r.budget.RemoveProfile(o.profile)
@@ -104,7 +122,7 @@ func (r *reconciliation) allotSparePower() {
 		case o.isBorrowing:
 			r.allotBorrowedPower(o)
 		default:
-			r.allotPower(o, o.task.Lease.Segments)
+			r.allotPower(o, lifecycle.AppendGrants(nil, o.task.Lease.Segments, r.now))
 			r.addLease(o)
 		}
 	}
@@ -143,13 +161,13 @@ func (r *reconciliation) removeLease(o *occupant) {
 	ledger.AddLeasedLoad(&r.budget, o.task, r.cell.Name, -1)
 }
 
-// allotPower sets the profile of a leased occupant: one run from now on, with at most the power of segments.
-func (r *reconciliation) allotPower(o *occupant, segments []*ledgerpb.Segment) {
+// allotPower sets the profile of a leased occupant: one run from now on, with at most the power of request.
+func (r *reconciliation) allotPower(o *occupant, request []timeline.Grant) {
 	task := o.task
 	o.profile, o.powerClaim = nil, Claim{}
 	end := min(o.releaseAt, task.Lease.ExpiresAt)
 	demand := timeline.Demand{Load: lifecycle.GetLoad(task.Spec)}
-	for _, requested := range TruncateProfile(lifecycle.AppendGrants(nil, segments, r.now), end) {
+	for _, requested := range TruncateProfile(request, end) {
 		if len(o.profile) > 0 && getEnd(o.profile) < requested.Start {
 			break
 		}

@@ -434,10 +434,6 @@ func (r *reconciliation) allotFootprint(o *occupant) {
 		}
 	}
 	o.releaseAt, o.footprintClaim = r.findWindowClaim(task, footprint)
-	if task.Move != nil && GetReleaseTime(task) < o.releaseAt {
-		// A signal cannot be undone.
-		o.releaseAt, o.footprintClaim = task.Eviction.ReleaseAt, GetClaim(task)
-	}
 	r.vacancy = r.vacancy.Minus(footprint)
 	if o.releaseAt == timeline.Forever {
 		r.keptFootprint = r.keptFootprint.Plus(footprint)
@@ -451,17 +447,21 @@ func (r *reconciliation) allotFootprint(o *occupant) {
 
 // findWindowClaim returns the start and the claim of the first window that needs the footprint of task and may take it.
 func (r *reconciliation) findWindowClaim(task *ledgerpb.Task, footprint timeline.Load) (int64, Claim) {
-	mayEvict := task.Lease != nil
+	revokesLoan := ledger.IsBorrowing(task) || task.Eviction.GetRevokesLoan()
+	mayEvict := task.Lease != nil || revokesLoan
 	for _, window := range r.windows {
 		if window.start >= task.Spec.Deadline && task.Lease != nil {
 			break
 		}
-		mayEvict = mayEvict || window.task.Id == task.Eviction.BeneficiaryId || ledger.GetRank(window.task) > ledger.GetRank(task)
+		rank, ownRank := ledger.GetRank(window.task), ledger.GetRank(task)
+		mayEvict = mayEvict || rank > ownRank || window.task.Id == task.Eviction.BeneficiaryId && ledger.Outranks(window.task, rank, task, ownRank)
 		shortfall := window.findShortfall(footprint, r.budget.At(max(r.now, window.start)).Free().Minus(r.keptFootprint))
 		// Without the occupant, the window would still wait for a job that has outlasted its reservation.
 		isFutile := shortfall.Available < 0 && !ledger.HasScheduledEviction(task)
 		if mayEvict && shortfall.IsFound() && !isFutile {
-			return window.start, newClaim(CausePreemption, window.task.Id, shortfall)
+			claim := newClaim(CausePreemption, window.task.Id, shortfall)
+			claim.RevokesLoan = revokesLoan
+			return window.start, claim
 		}
 	}
 	return timeline.Forever, Claim{}

@@ -120,13 +120,19 @@ func ComputeMaxDelay(now int64, task *ledgerpb.Task) int64 {
 }
 
 // DelayForSaves calls fitFrom with ever earlier starts of task until it returns true, and reports whether it has. The first
-// is saveEnd, or the last start within ComputeMaxDelay.
+// is saveEnd, or the last start within ComputeMaxDelay. The start of a window that the task already has is tried before any earlier one.
 func DelayForSaves(now int64, task *ledgerpb.Task, saveEnd int64, fitFrom func(start int64) bool) bool {
-	delay, maxDelay := saveEnd-now, ComputeMaxDelay(now, task)
-	if maxDelay < min(delay, MinSaveDelay) {
-		return false
+	delay, reservedDelay := min(saveEnd-now, ComputeMaxDelay(now, task)), int64(0)
+	if delay < min(saveEnd-now, MinSaveDelay) {
+		delay = 0
 	}
-	for delay = min(delay, maxDelay); delay > lifecycle.StartLead; delay /= 2 {
+	if ledger.HasAdvanceReservation(task) {
+		reservedDelay = min(saveEnd, task.Reservation[0].Start) - now
+	}
+	for ; max(delay, reservedDelay) > lifecycle.StartLead; delay /= 2 {
+		if delay <= reservedDelay {
+			delay, reservedDelay = reservedDelay, 0
+		}
 		if fitFrom(now + delay) {
 			return true
 		}
@@ -178,9 +184,9 @@ func getFenceTime(task *ledgerpb.Task) int64 {
 	return GetReleaseTime(task)
 }
 
-// HasUnsavedWork reports whether the job of task, which is suspended, has run since its resume point.
-func HasUnsavedWork(task *ledgerpb.Task) bool {
-	return task.WorkDone > ledger.GetResumePoint(task).GetWorkDone()
+// HasUnsavedWork reports whether the job of task has run since its resume point.
+func HasUnsavedWork(now int64, task *ledgerpb.Task) bool {
+	return ledger.EstimateWorkDone(task, now) > ledger.GetResumePoint(task).GetWorkDone()
 }
 
 // HasJustResumed reports whether the task's job has run for less than minInitialRun since its resume point.

@@ -43,21 +43,17 @@ func (r *reconciliation) listShortSaves(link Link) (saves []shortSave) {
 		}
 		save := shortSave{occupant: o}
 		// A renewal gains anything at the cost of a reservation only for a suspended job whose eviction would discard work.
-		needsResumption := lifecycle.GetReservationEnd(old) <= r.now && lifecycle.GetReservationEnd(task) > r.now && o.releaseAt != timeline.Forever && HasUnsavedWork(old)
+		needsResumption := lifecycle.GetReservationEnd(old) <= r.now && lifecycle.GetReservationEnd(task) > r.now && o.releaseAt != timeline.Forever && HasUnsavedWork(r.now, old)
 		if o.releaseAt != GetReleaseTime(old) || needsResumption {
 			end := min(start+ComputeSaveTime(link, task, stateBytes), task.Spec.Deadline)
-			if old.Move != nil && task.Move != nil {
-				end = min(end, GetReleaseTime(old)) // A signal cannot be undone.
-			}
 			save.footprint = timeline.Grant{Start: max(r.now, o.releaseAt), End: end, Load: ledger.GetInstanceFootprint(task.Spec)}
 		}
 		if task.Lease != nil && ledger.SavesOnStopSignal(task) {
-			demand := timeline.Demand{Load: lifecycle.GetLoad(task.Spec)}
 			end := min(start+task.Spec.StopGracePeriod, lifecycle.GetReservationEnd(task), task.Lease.ExpiresAt)
 			if old.Lease != nil && !ledger.IsBorrowing(old) && !needsResumption {
 				end = min(end, lifecycle.GetReservationEnd(old))
 			}
-			save.power = timeline.Grant{Start: max(r.now, start, getEnd(o.profile)), End: end, Load: demand.ScaleLoad(task.Spec.MinPower)}
+			save.power = timeline.Grant{Start: max(r.now, start, getEnd(o.profile)), End: end, Load: lifecycle.GetMinLoad(task.Spec)}
 		}
 		if save.getMissingTime() > 0 {
 			saves = append(saves, save)

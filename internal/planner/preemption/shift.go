@@ -13,7 +13,8 @@ import (
 // maxShiftRounds bounds how often the reservations are fitted again around one that cannot be postponed.
 const maxShiftRounds = 8
 
-// shift places the reservations of a cell again, in their present order. Each keeps its profile if that still fits.
+// shift places the reservations of a cell again. Each keeps its profile if that still fits. They go in their present order, or else
+// by deadline. If one fits in neither order, those with little slack stay, and so does each that then fits nowhere.
 type shift struct {
 	host     Host
 	now      int64
@@ -35,35 +36,21 @@ func shiftReservations(host Host, now int64, cell *ledger.Cell, budget *timeline
 		return cmp.Or(cmp.Compare(findLastStart(now, a), findLastStart(now, b)), cmp.Compare(computeSlack(a), computeSlack(b)))
 	})
 	s := shift{host: host, now: now, cellName: cell.Name}
+	byDeadline := slices.SortedStableFunc(slices.Values(tasks), func(a, b *ledgerpb.Task) int { return cmp.Compare(a.Spec.Deadline, b.Spec.Deadline) })
+	for _, order := range [][]*ledgerpb.Task{tasks, byDeadline} {
+		if revisions, failedIndex := s.placeTasks(budget, order); failedIndex < 0 {
+			return revisions
+		}
+	}
+	tasks = slices.DeleteFunc(tasks, lacksSlack)
 	for range maxShiftRounds {
-		s.budget.CopyFrom(budget, now)
-		revisions, failedIndex := s.placeTasks(tasks)
+		revisions, failedIndex := s.placeTasks(budget, tasks)
 		if failedIndex < 0 {
 			return revisions
 		}
 		tasks = slices.Delete(tasks, failedIndex, failedIndex+1)
 	}
 	return nil
-}
-
-// MakeRoom returns the next revisions of the tasks that it postpones so that the power of grant is free on cell, and whether it then is.
-func MakeRoom(state *ledger.State, host Host, now int64, cell *ledger.Cell, grant timeline.Grant) ([]*ledgerpb.Task, bool) {
-	var budget timeline.Timeline
-	budget.CopyFrom(&cell.Timeline, now)
-	for task := range cell.StartedTasks {
-		if task.Cell == cell.Name && ledger.HasScheduledEviction(task) {
-			occupation := ledger.GetOccupation(task, cell.Name)
-			budget.Remove(task.Eviction.ReleaseAt, occupation.End, occupation.Load)
-		}
-	}
-	budget.AddGrant(grant)
-	revisions := shiftReservations(host, now, cell, &budget, nil)
-	for _, task := range revisions {
-		ledger.AddReservations(&budget, state.Task(task.Id), cell.Name, -1)
-		ledger.AddReservations(&budget, task, cell.Name, 1)
-	}
-	shortfall, _ := budget.FindConflict(grant)
-	return revisions, !shortfall.IsFound()
 }
 
 // findTask returns the one of tasks with id, or nil.
@@ -74,15 +61,12 @@ func findTask(tasks []*ledgerpb.Task, id uint64) *ledgerpb.Task {
 	return nil
 }
 
-// canShift reports whether the task has a window, or a profile whose job loses nothing by a suspension, and whether half of its slack is worth a wait.
+// canShift reports whether the task has a window or a profile that covers it. A job that forbids suspension is only throttled.
 func canShift(now int64, task *ledgerpb.Task) bool {
-	if computeSlack(task)/2 < MinSaveDelay {
-		return false
-	}
 	if ledger.HasAdvanceReservation(task) {
 		return true
 	}
-	return len(task.Reservation) > 0 && task.Phase == ledger.PhaseActive && task.Eviction == nil && !task.Spec.ForbidSuspension &&
+	return len(task.Reservation) > 0 && task.Phase == ledger.PhaseActive && task.Eviction == nil &&
 		ledger.GetDispatch(task) == nil && !ledger.IsOverrunning(task) && lifecycle.ComputeUncoveredWork(task) == 0 && lifecycle.GetReservationEnd(task) > now
 }
 
@@ -94,6 +78,9 @@ func findLastStart(now int64, task *ledgerpb.Task) int64 {
 	}
 	return max(now, task.Reservation[index].Start)
 }
+
+// lacksSlack reports whether half of the task's slack is not worth a wait, so that it must finish no later than it does.
+func lacksSlack(task *ledgerpb.Task) bool { return computeSlack(task)/2 < MinSaveDelay }
 
 func computeSlack(task *ledgerpb.Task) int64 {
 	return task.Spec.Deadline - lifecycle.GetReservationEnd(task)
@@ -111,7 +98,8 @@ func (s *shift) listShiftedGrants(task *ledgerpb.Task) []timeline.Grant {
 }
 
 // placeTasks returns the next revisions of the tasks that it postpones and -1, or the index of the first task that fits nowhere.
-func (s *shift) placeTasks(tasks []*ledgerpb.Task) (revisions []*ledgerpb.Task, failedIndex int) {
+func (s *shift) placeTasks(budget *timeline.Timeline, tasks []*ledgerpb.Task) (revisions []*ledgerpb.Task, failedIndex int) {
+	s.budget.CopyFrom(budget, s.now)
 	s.host.AddCost(1 + int64(len(tasks)/4))
 	for _, task := range tasks {
 		s.budget.RemoveProfile(s.listShiftedGrants(task))
@@ -142,12 +130,16 @@ func (s *shift) postponeTask(old *ledgerpb.Task) *ledgerpb.Task {
 	s.host.AddCost(2)
 	task, demand := lifecycle.CopyTask(old), s.host.NewDemand(s.now, old)
 	demand.End = min(demand.End, old.Spec.Deadline-min(ReservedSlack, computeSlack(old)/2))
+	if lacksSlack(old) {
+		demand.End = min(demand.End, lifecycle.GetReservationEnd(old))
+	}
 	if ledger.IsStarted(old) {
 		demand.End = min(demand.End, findVacancyEnd(s.now, &s.budget, ledger.GetOccupation(old, s.cellName)))
 		profile, isFound := s.budget.Fit(&demand, nil)
 		if !isFound {
 			return nil
 		}
+		s.host.AddStopReserve(s.now, task, &s.budget, &demand, profile)
 		lifecycle.ReplaceProfile(s.now, task, profile)
 		return task
 	}

@@ -1,0 +1,138 @@
+package planner
+
+import (
+	"testing"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+)
+
+// expectPowerFor fails unless the task's profile has power throughout the next duration.
+func (s *testShard) expectPowerFor(requestID string, duration int64) {
+	s.Helper()
+	for time := s.now; time < s.now+duration; time += 50 {
+		if profile := ledger.GetProfile(s.tasks[requestID]); ledger.FindSegment(profile, time) == nil {
+			s.Fatalf("profile = %v at time=%d, expected power for %d ms", profile, s.now, duration)
+		}
+	}
+}
+
+func TestSuspendedJobGetsItsGracePeriodBeforeItMoves(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("job", 1500, 10*minute, hour, asProgram, asBatch, withGracePeriod(2*second), onCell("p0-c0"))
+	s.submit("other", 300, 2*hour, 10*hour, onPlatform("p0"), asCritical)
+	s.advance(10 * second)
+	s.publish("p0-c0", 1700)
+	expectEqual(t, "power after the cut", s.sumPower("job"), 0)
+
+	for end := s.now + minute; s.now < end && s.tasks["job"].Move == nil; {
+		s.advance(50)
+	}
+
+	expectEqual(t, "move", s.describeMove("job"), savingMove)
+	s.expectPowerFor("job", 2*second-100)
+}
+
+// publishDistantCut announces a cut in half an hour, so that no job on the named cell requires its stop reserve.
+func (s *testShard) publishDistantCut(cellName string) {
+	s.publish(cellName, 2000, s.newStep(30*minute, 500))
+}
+
+func TestJobWithSlackStartsOnlyWhereItHasItsStopReserve(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	next := s.submit("next", 1500, minute, 71*second, asCritical, withoutSuspension, onPlatform("p0"), startingAt(s.now+10300))
+
+	job := s.submit("job", 1500, 10*second, hour, asProgram, withLongMaxDuration, withoutSuspension, withGracePeriod(2*second), onPlatform("p0"))
+
+	expectEqual(t, "start of the job", job.Decision.WindowStart, lifecycle.GetReservationEnd(next))
+}
+
+// newShardWithWindowBehindJob returns a shard whose task "job" forbids suspension, and has just done its work without exiting. The window of "next" leaves it no extension.
+func newShardWithWindowBehindJob(t *testing.T) *testShard {
+	s := newTestShard(t, 3, 1)
+	s.hasManualExits = true
+	s.publishDistantCut("p0-c0")
+	s.submit("next", 1500, minute, hour, asCritical, onPlatform("p0"), startingAt(s.now+10300))
+	job := s.submit("job", 1500, 10*second, hour, asProgram, withLongMaxDuration, withoutSuspension, withGracePeriod(2*second), onPlatform("p0"))
+	s.advance(10 * second)
+	s.execute(s.newProgressCommand(job, ledger.ComputeTotalWork(job)))
+	s.advance(50)
+	return s
+}
+
+func TestSaveWithoutATargetPostponesTheNextWindow(t *testing.T) {
+	s := newShardWithWindowBehindJob(t)
+
+	s.expectSave("job")
+	s.expectPowerFor("job", 2*second-100)
+}
+
+func TestGracePeriodThatOutlastsItsProfileContinues(t *testing.T) {
+	s := newShardWithWindowBehindJob(t)
+	s.advance(lifecycle.GetReservationEnd(s.tasks["job"]) + 100 - s.now)
+
+	s.reportLackOfPower("job")
+
+	expectEqual(t, "move", s.describeMove("job"), savingMove)
+	s.expectPowerFor("job", 2*second)
+}
+
+func TestGracePeriodOfALeasePrecedesTheSpeedOfAnother(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("job", 1500, 10*second, hour, mayOverrun, withGracePeriod(2*second), onPlatform("p0"))
+	s.submit("other", 600, second, hour, mayOverrun, withoutSuspension, withMinPower(300), onPlatform("p0"))
+
+	for end := s.now + minute; s.now < end && s.tasks["job"].Move == nil; {
+		s.advanceOverruns(longRunTime, 50)
+	}
+
+	s.expectPowerFor("job", 2*second-100)
+	s.expectFirstInstanceRunning("other")
+}
+
+func TestJobWithoutATargetSavesBeforeAMaintenance(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("job", 1500, 29*second, hour, mayOverrun, withoutSuspension, withGracePeriod(5*second), onPlatform("p0"))
+	s.scheduleMaintenance("p0-c0", 30*second, minute)
+
+	s.awaitSave("job", 25*second)
+
+	s.expectPowerFor("job", 5*second)
+}
+
+func TestJobThatIsBehindSavesIfItCanRestartInTime(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.hasManualExits = true
+	job := s.submit("job", 1000, 20*second, hour, asProgram, withoutSuspension, withGracePeriod(10*second))
+	s.submit("next", 1500, 30*second, 52*second, asCritical, withoutSuspension, startingAt(lifecycle.GetReservationEnd(job)))
+	s.advance(5 * second)
+
+	s.execute(s.newProgressCommand(job, job.Spec.Power*4*second))
+	s.advance(6 * second)
+
+	s.expectSave("job")
+}
+
+func TestTaskWithSlackDoesNotStartAtOnceInTheMemoryOfAnUnsavedLease(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("job", 100, second, hour, mayOverrun, withGracePeriod(2*second), withMemory(cellMemory/2), onPlatform("p0"))
+	s.advanceOverruns(longRunTime, 10*second)
+	s.submit("window", 100, 10*minute, 10*minute+6*second, withMemory(cellMemory/2), onPlatform("p0"), startingAt(s.now+3150))
+
+	s.submit("short", 100, 3*second, minute, withMemory(cellMemory), onPlatform("p0"))
+
+	s.expectFirstInstanceRunning("job")
+}
+
+func TestSavingLeaseAboveALoweredQuotaKeepsItsPowerUntilTheQuotaIsUsed(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("job", 800, second, hour, mayOverrun, withoutSuspension, withGracePeriod(2*second), onPlatform("p0"))
+	s.advanceOverruns(longRunTime, 10*second)
+	s.setQuota(&pb.Quota{Tenant: "default", RunningPower: 500 * watt})
+	s.awaitSave("job", second)
+
+	s.submit("window", 100, minute, hour, onPlatform("p1"), startingAt(s.now+minute))
+
+	s.expectPowerFor("job", second)
+}
