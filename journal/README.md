@@ -804,3 +804,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Three ways in which a job's memory limit went wrong | [bug-job-memory-settings](bug-job-memory-settings.md) |
 | Ordinary device files were refused, and a sharer ended a suspended job | [bug-device-files-and-sharers](bug-device-files-and-sharers.md) |
 | One large file dropped the other failure files | [bug-large-file-drops-failure-files](bug-large-file-drops-failure-files.md) |
+| A job whose state could not be saved kept no failure files | [bug-oversized-state-drops-failure-files](bug-oversized-state-drops-failure-files.md) |
+| A device's drain left an accepted task without any power | [bug-device-drain-starves-successor](bug-device-drain-starves-successor.md) |
+| In process mode a job could open only half of its files | [bug-engine-halves-descriptors](bug-engine-halves-descriptors.md) |
+| Leads and open issues of cells | [leads-cells](leads-cells.md) |

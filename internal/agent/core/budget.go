@@ -45,6 +45,15 @@ func (l load) scaleTo(power int64) load {
 	return load{power, (l.heat*power + l.power - 1) / l.power}
 }
 
+// scaleToFit returns l, whose power is positive, at the highest power that fits in limit.
+func (l load) scaleToFit(limit load) load {
+	power := min(l.power, limit.power)
+	if l.heat > 0 {
+		power = min(power, limit.heat*l.power/l.heat)
+	}
+	return l.scaleTo(power)
+}
+
 // budget divides the sensed limits. Jobs come first, by priority, and
 // transfers receive at the rate that the remaining heat allows.
 type budget struct {
@@ -137,7 +146,7 @@ func (c *Cell) enforceLimits() {
 		presentGrants := grants
 		if isIncreaseDelayed = !sumLoads(grants).fitsIn(presentLimit); isIncreaseDelayed {
 			// Increases wait, so that a new job does not displace one that runs.
-			presentGrants = capGrants(jobs, grants, presentLimit)
+			presentGrants = capGrants(jobs, grants, presentLimit, len(b.drains) > 0)
 			b.wakeAt = c.now + heatPollInterval
 		}
 		c.applyGrants(jobs, presentGrants)
@@ -176,8 +185,9 @@ func sumLoads(loads []load) (total load) {
 	return total
 }
 
-// capGrants returns grants without the increases that do not fit in limit.
-func capGrants(jobs []*job, grants []load, limit load) []load {
+// capGrants returns grants without the increases that do not fit in limit. With allowsPart, a job gets the part that fits, if that
+// reaches its minimum. That is for a device's drain: heat decays within about a second, and each step of it would change the grant.
+func capGrants(jobs []*job, grants []load, limit load, allowsPart bool) []load {
 	capped := slices.Clone(grants)
 	for index, j := range jobs {
 		if j.granted.fitsIn(grants[index]) {
@@ -191,6 +201,11 @@ func capGrants(jobs []*job, grants []load, limit load) []load {
 	for index, grant := range grants {
 		if raised := total.add(grant).subtract(capped[index]); raised.fitsIn(limit) {
 			capped[index], total = grant, raised
+		} else if allowsPart {
+			others := total.subtract(capped[index])
+			if part := grant.scaleToFit(limit.subtract(others)); part.power >= max(jobs[index].getMinimumPower(), capped[index].power) {
+				capped[index], total = part, others.add(part)
+			}
 		}
 	}
 	return capped
@@ -265,7 +280,7 @@ func computeSheddingGrants(jobs []*job, limit load) []load {
 		}
 		for index := start; index < end; index++ {
 			if j := jobs[index]; j.demand.power > 0 {
-				minimum := j.demand.scaleTo(min(j.demand.power, cmp.Or(j.origin.Spec.MinPower, j.demand.power)))
+				minimum := j.demand.scaleTo(j.getMinimumPower())
 				if minimum.fitsIn(limit) {
 					grants[index], limit = minimum, limit.subtract(minimum)
 				}
@@ -274,16 +289,17 @@ func computeSheddingGrants(jobs []*job, limit load) []load {
 		for index := start; index < end; index++ {
 			if demand := jobs[index].demand; grants[index].power > 0 {
 				limit = limit.add(grants[index])
-				power := min(demand.power, limit.power)
-				if demand.heat > 0 {
-					power = min(power, limit.heat*demand.power/demand.heat)
-				}
-				grants[index] = demand.scaleTo(power)
+				grants[index] = demand.scaleToFit(limit)
 				limit = limit.subtract(grants[index])
 			}
 		}
 	}
 	return grants
+}
+
+// getMinimumPower returns the least of its demand with which the job runs.
+func (j *job) getMinimumPower() int64 {
+	return min(j.demand.power, cmp.Or(j.origin.Spec.MinPower, j.demand.power))
 }
 
 // getRecord returns the last record of the task of an instance that has been started.

@@ -239,7 +239,13 @@ func (c *Cell) completeCapture(j *job, result Result) {
 			c.saveOnboardPoint(j)
 		}
 	case StatusJobFailed:
-		c.abandonInstance(j, &ledgerpb.ExitReport{ExitCode: agentExitCode, Failure: result.Message})
+		exit := &ledgerpb.ExitReport{ExitCode: agentExitCode, Failure: result.Message}
+		// The result of a failure omits the present state, so it can still hold the program's logs and failure files.
+		if j.phase == phaseRunning && j.origin.Spec.Exec != nil {
+			c.exitInstance(j, exit)
+		} else {
+			c.abandonInstance(j, exit)
+		}
 	case StatusDiskAtFault:
 		c.reportReplicaFailure(j.id, c.config.Name)
 		c.abandonInstance(j, &ledgerpb.ExitReport{ExitCode: agentExitCode, Failure: result.Message, Interrupted: true})

@@ -20,3 +20,18 @@ func TestPowerOfSuspendedDeviceIsWithheldUntilItHasDrained(t *testing.T) {
 	h.elapse(second)
 	h.expectPower(1_000 * watt)
 }
+
+func TestSuccessorGetsThePowerThatADrainLeaves(t *testing.T) {
+	for minPower, expectedPower := range map[int64]int64{500 * watt: 850 * watt, 900 * watt: 0} {
+		owner, successor := newTask(1, 800*watt, hour), newTask(2, 1_000*watt, hour)
+		owner.Spec.Resources, successor.Spec.MinPower = &pb.DeviceRequest{Kind: "gpu", Thousandths: ledger.WholeDevice}, minPower
+		owner.Reservation[0].End, successor.Reservation[0].Start = 10*second, 10*second
+		cell := &pb.Cell{Name: self, Agent: &pb.Agent{Devices: &pb.Devices{Kind: "gpu", Count: 1, Power: 150 * watt}}}
+		h := newHarness(t, cell, owner, successor)
+
+		h.elapse(10*second + ledger.MaxDeviceDrainTime - 1)
+		h.expectPower(expectedPower)
+		h.elapse(second)
+		h.expectPower(1_000 * watt)
+	}
+}

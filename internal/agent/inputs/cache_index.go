@@ -13,6 +13,9 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/base/filetree"
 )
 
+// firstTrimDelay lets the stored schedule claim the reopened entries for which it has reserved storage.
+const firstTrimDelay = 30 * time.Second
+
 // ListEntries returns the index with which Reopen finds the complete entries again.
 func (c *Cache) ListEntries() (index []*agentpb.CachedInput) {
 	c.mutex.Lock()
@@ -45,6 +48,8 @@ func (c *Cache) Reopen(index []*agentpb.CachedInput) (err error) {
 		e.unpackedBytes.Store(listed.UnpackedBytes)
 		c.entries[listed.Key], isListed[name], c.createdCount = e, true, max(c.createdCount, int(listed.Number))
 	}
+	c.isTrimScheduled = true
+	time.AfterFunc(firstTrimDelay, c.trim)
 	files, _ := os.ReadDir(c.directory) // Without the directory, each entry fails its checksum.
 	for _, file := range files {
 		if !isListed[file.Name()] {

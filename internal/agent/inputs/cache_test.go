@@ -7,7 +7,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
 
@@ -89,4 +92,17 @@ func TestDamagedEntryReachesNeitherALaterJobNorAPeer(t *testing.T) {
 	if _, _, err := cache.OpenForPeer(t.Context(), "key"); err == nil {
 		t.Error("a damaged entry was served to a peer")
 	}
+}
+
+func TestEntryOfAnEarlierProcessExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cache := NewCache(t.TempDir(), &testBudget{unreservedBytes: 1 << 20})
+		require.NoError(t, cache.Reopen([]*agentpb.CachedInput{{Key: "key", Number: 1}}))
+
+		time.Sleep(maxIdleTime + 2*trimInterval)
+
+		if index := cache.ListEntries(); len(index) != 0 {
+			t.Errorf("entries = %v, expected none", index)
+		}
+	})
 }

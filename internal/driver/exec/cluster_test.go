@@ -55,6 +55,7 @@ func TestJobsOnCluster(t *testing.T) {
 		{"cancelled job keeps its logs", testCancelledLogs},
 		{"job keeps its checkpoint through repeated failures", testRepeatedFailures},
 		{"failed task leaves its state and its other outputs", testFailedTaskDownloads},
+		{"job whose state cannot be saved keeps its failure files", testOversizedState},
 		{"preempted job keeps its logs", testLogsOfPreemptedJob},
 		{"drained cell keeps logs, and their loss is named", testLogsOfDrainedCell},
 		{"logs continue after the agent is killed", testAgentRestart},

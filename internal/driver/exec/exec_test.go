@@ -106,7 +106,7 @@ func checkRefusedCalls() error {
 		unix.SYS_PTRACE: unix.ENOSYS, unix.SYS_IO_URING_SETUP: unix.ENOSYS, unix.SYS_KEYCTL: unix.ENOSYS, unix.SYS_PRLIMIT64: unix.EPERM,
 		unix.SYS_FSETXATTR: unix.EOPNOTSUPP, unix.SYS_IO_SETUP: unix.ENOSYS,
 	} {
-		if _, _, errno := unix.Syscall6(number, uintptr(os.Getpid()), 0, 0, 0, 0, 0); errno != expected {
+		if _, _, errno := unix.Syscall6(number, 1, 0, 0, 0, 0, 0); errno != expected {
 			return fmt.Errorf("system call %d returned errno %d, expected %d", number, int(errno), int(expected))
 		}
 	}

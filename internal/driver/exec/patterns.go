@@ -4,22 +4,30 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
+	"slices"
 	"strings"
 )
 
 // maxExaminedEntries bounds the directory entries that one pattern reads, which symlinks could otherwise multiply without bound.
 const maxExaminedEntries = 1_000_000
 
+// shellSyntax translates what [path.Match] lacks of a shell's patterns.
+var shellSyntax = strings.NewReplacer(
+	"[!", "[^", "[:digit:]", "0-9", "[:lower:]", "a-z", "[:upper:]", "A-Z", "[:alpha:]", "a-zA-Z", "[:alnum:]", "a-zA-Z0-9", "[:xdigit:]", "a-fA-F0-9",
+)
+
 // expandPattern returns the paths that match pattern, in the syntax of [path.Match]. As in a shell, a wildcard matches no
 // leading dot, '[!' negates, and '**/' matches any directories but symlinks. A path that exists, or that nothing matches, stands for itself.
+// With '*' or '?' it hides no other match, since a shell creates such a file from a pattern that matches nothing yet.
 func expandPattern(state stateView, pattern string) ([]string, error) {
-	if _, err := state.Stat(pattern); err == nil || !strings.ContainsAny(pattern, "*?[") {
+	_, statErr := state.Stat(pattern)
+	if !strings.ContainsAny(pattern, "*?") && (statErr == nil || !strings.Contains(pattern, "[")) {
 		return []string{pattern}, nil
 	}
 	expansion := &patternExpansion{state: state}
-	err := expansion.addMatches(".", strings.Split(strings.ReplaceAll(pattern, "[!", "[^"), "/"))
-	if err == nil && len(expansion.matches) == 0 {
-		return []string{pattern}, nil
+	err := expansion.addMatches(".", strings.Split(shellSyntax.Replace(pattern), "/"))
+	if err == nil && (statErr == nil || len(expansion.matches) == 0) && !slices.Contains(expansion.matches, pattern) {
+		return append(expansion.matches, pattern), nil
 	}
 	return expansion.matches, err
 }

@@ -16,7 +16,7 @@ import (
 func TestPatternsMatchAsInAShell(t *testing.T) {
 	root := require.Value(os.OpenRoot(t.TempDir()))
 	defer root.Close()
-	for _, name := range strings.Fields("a.txt b.txt .c.txt [x] x one/d.txt one/two/e.txt .hidden/f.txt") {
+	for _, name := range strings.Fields("a.txt b.txt .c.txt [x] x one/d.txt one/two/e.txt .hidden/f.txt *.csv 1.csv") {
 		require.NoError(t, root.MkdirAll(path.Dir(name), 0o700))
 		require.NoError(t, root.WriteFile(name, nil, 0o600))
 	}
@@ -24,6 +24,7 @@ func TestPatternsMatchAsInAShell(t *testing.T) {
 	for pattern, expected := range map[string]string{
 		"*.txt": "a.txt b.txt", "[!a].txt": "b.txt", ".*.txt": ".c.txt", "*/*.txt": "one/d.txt", "one/**": "one/d.txt one/two",
 		"**/*.txt": "a.txt b.txt one/d.txt one/two/e.txt", "[x]": "[x]", "*.png": "*.png", "[": "[",
+		"*.csv": "*.csv 1.csv", "[[:digit:]].csv": "1.csv",
 	} {
 		if matches := require.Value(expandPattern(stateView{root}, pattern)); !slices.Equal(matches, strings.Fields(expected)) {
 			t.Errorf("%s matches %v, expected %s", pattern, matches, expected)

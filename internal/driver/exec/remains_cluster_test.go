@@ -46,6 +46,19 @@ func testFailedTaskDownloads(t jobTest) {
 	t.requireCode(err, codes.FailedPrecondition)
 }
 
+func testOversizedState(t jobTest) {
+	spec := newScriptSpec(`echo cause | tee error.log; truncate -s 1100G map; umbra job checkpoint; echo continued`)
+	spec.FailurePaths = []string{"error.log"}
+	t.submit("oversized", spec)
+	task := t.waitForState("oversized", umbrav1.TaskState_TASK_STATE_FAILED)
+	if logs := t.readLogs("oversized", false); !strings.Contains(task.Failure, "file sizes exceed") || logs != "cause\n" {
+		t.Errorf("failure = %q, logs = %q, expected the limit and the first line", task.Failure, logs)
+	}
+	directory := t.TempDir()
+	t.runCommand("task", "outputs", "oversized", "--tenant", clustertest.TenantName, "--failure-files", "--output", directory)
+	t.requireFile(filepath.Join(directory, "error.log"), []byte("cause\n"))
+}
+
 func testLogsOfDrainedCell(t jobTest) {
 	t.submit("drained", newScriptSpec("echo first; umbra job checkpoint; echo last; sleep 600"))
 	cell := t.waitForLog("drained", "last")

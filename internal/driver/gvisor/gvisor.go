@@ -80,6 +80,8 @@ type Container struct {
 	// ScratchBytes is the size of /tmp, and of /dev/shm.
 	ScratchBytes   int64
 	MaxThreadCount int
+	// DescriptorLimit is the job's RLIMIT_NOFILE.
+	DescriptorLimit unix.Rlimit
 	// IsRestored continues from the files in ImagePath, in place of starting Command.
 	IsRestored bool
 }
@@ -101,7 +103,10 @@ func (c Container) PrepareLaunch() (command []string, err error) {
 		"process": object{
 			"args": c.Command, "cwd": c.WorkingDirectory, "env": append([]string{"GOMAXPROCS=1", "HOME=/"}, c.Environment...), "noNewPrivileges": true,
 			"capabilities": object{"bounding": capabilities, "effective": capabilities, "permitted": capabilities},
-			"rlimits":      []object{{"type": "RLIMIT_NPROC", "soft": c.MaxThreadCount, "hard": c.MaxThreadCount}},
+			"rlimits": []object{
+				{"type": "RLIMIT_NPROC", "soft": c.MaxThreadCount, "hard": c.MaxThreadCount},
+				{"type": "RLIMIT_NOFILE", "soft": c.DescriptorLimit.Cur, "hard": c.DescriptorLimit.Max},
+			},
 		},
 	})
 	if err != nil {

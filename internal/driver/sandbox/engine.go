@@ -71,10 +71,14 @@ func prepareEngineLaunch(config setup) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
+	// The engine holds two descriptors for each open file of the host, besides those of its cache. Its own limit is the hard one.
+	descriptorLimit := computeResourceLimits(config.Spec)[unix.RLIMIT_NOFILE]
+	descriptorLimit.Cur = min(descriptorLimit.Cur, descriptorLimit.Max/16*7)
 	command, err := gvisor.Container{
 		Command: guestCommand, Environment: buildGuestEnvironment(config.Spec),
 		WorkingDirectory: WorkingDirectory, WritableDirectories: []string{WorkingDirectory, mailboxDirectory},
 		ScratchBytes: computeScratchCapacity(config.Spec), MaxThreadCount: MaxProcessCount, IsRestored: config.Engine.ImageDirectory != "",
+		DescriptorLimit: descriptorLimit,
 	}.PrepareLaunch()
 	return command, errors.Join(err, os.Chown(gvisor.Directory, config.OwnerID, config.OwnerID))
 }

@@ -23,6 +23,9 @@ assert os.read(terminal, 1) == b"x"`,
 import errno
 for descriptor in os.open("/dev/shm/segment", os.O_CREAT | os.O_RDWR), os.memfd_create("segment"): os.posix_fallocate(descriptor, 0, 8 * MIB)
 assert libc.posix_fallocate(os.open("file", os.O_CREAT | os.O_RDWR), ctypes.c_long(0), ctypes.c_long(8 * MIB)) == errno.EDQUOT`,
+		"limits of its own processes": `
+import resource
+for process_id in os.getpid(), subprocess.Popen(["/bin/sleep", "60"]).pid: resource.prlimit(process_id, resource.RLIMIT_NOFILE, (100, 100))`,
 		"configuration of Java": `
 import glob
 for path in glob.glob("/usr/lib/jvm/*/conf/security/java.securit[y]"): open(path)`,

@@ -148,8 +148,8 @@ func (f filter) buildProgram() block {
 		matchAny([]uint32{unix.SYS_SETSID, unix.SYS_SCHED_SETAFFINITY}, schedulingVerdict),
 		branchIf(bpf.JumpEqual, unix.SYS_MEMFD_CREATE, memoryFileVerdict),
 		branchIf(bpf.JumpEqual, unix.SYS_FLOCK, f.interceptOr(allow)),
-		// A job that is the agent's user could otherwise lower the supervisor's limits.
-		branchIf(bpf.JumpEqual, unix.SYS_PRLIMIT64, loadArgument(0), branchIf(bpf.JumpEqual, 0, allow), returnErrno(unix.EPERM)),
+		// A job that is the agent's user could otherwise lower the limits of process 1, the only one in its namespace that is not its own.
+		branchIf(bpf.JumpEqual, unix.SYS_PRLIMIT64, loadArgument(0), branchIf(bpf.JumpEqual, 1, returnErrno(unix.EPERM)), allow),
 		// Some families, such as AF_VSOCK, ignore the network namespace. Name resolution lists addresses through netlink.
 		matchAny([]uint32{unix.SYS_SOCKET, unix.SYS_SOCKETPAIR},
 			loadArgument(0), matchAny([]uint32{unix.AF_UNIX, unix.AF_INET, unix.AF_INET6}, allow),
