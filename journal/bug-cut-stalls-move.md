@@ -50,10 +50,18 @@ On real processes, a job of 300 W has run for 22 s, and needs 3 s of its grace p
 | A drain, and a lasting cut | Step 0, after 10 s | Step 0, after 25 s |
 
 **Cost.** Under a lasting cut, a drain waits for as long as the unsaved work took. A job whose restart misses its deadline by its declaration stays, as it would without a move, although it may need less than it declared.
-A job that loses no work by its move still waits for the transfer after its cut has ended, as its target's reservation assumes. That part of `cut-stalls-move` stays open.
+A job that loses no work by its move still waits for the transfer after its cut has ended, as its target's reservation assumes. That part was [fixed later](#a-job-resumes-during-its-move).
 A resumption was considered and not built: a job that runs again rewrites the state in transit, so the handoff would outlast the transfer for which its target and its link time were reserved.
 
 **Tests.** `planner/power_wait_test.go`, `core.TestGracePeriodContinuesAfterACutOfAnyLength`, `core.TestLackOfPowerIsReportedUntilThePlannerAnswers` and `core.TestMoveStopsWaitingForPower`. They replace the tests of the agent's timeout and of the pre-copy.
+
+## A job resumes during its move
+
+A job that can save at any time now resumes on its source when the power returns, as it did in an evacuation. The move goes on, so a limit that oscillates does not keep the job from a stable cell.
+The job may rewrite the state in transit, so it resumes only with slack for twice its save time. With less, it waits for the transfer, or for the late abort.
+A save without a target gets no resumption: that instance is about to end, and its task can restart on the same cell.
+
+**Test.** `TestJobResumesAfterACutAlthoughItsRebalancingStillTransfers`. That of the late abort now returns the power only when the slack is too short for a resumption.
 
 ## What the simulation then found
 

@@ -10,6 +10,7 @@
 a job is stopped for another task's footprint only if that task is live, is placed on the cell, and outranks it (`checkDiscard`).
 
 That check first refused five of 3,000 contention seeds. Four stopped a job for its own deadline, which no longer counts. In the fifth, a borrower had lost its lease to the window, and had thereby regained its rank. `Eviction.revokes_loan` now keeps the window's right.
+Save seed 101000425 showed a third cause: an eviction that passed to another window with the same start kept the name of the first. And any earlier window of a higher rank had let a later one of any rank evict.
 
 **Cost.** One more field in an eviction. A task that preempts after its start now stores the rank with which it did so.
 

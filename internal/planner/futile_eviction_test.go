@@ -171,3 +171,15 @@ func TestBorrowerThatHasLostItsLeaseToAWindowStillYieldsItsMemory(t *testing.T) 
 
 	s.expectStatus("window", pb.Status_STATUS_STARTED)
 }
+
+func TestEvictionPassesToAnotherWindowWithTheSameStart(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.submit("job", 100, second, hour, mayOverrun, withMemory(cellMemory))
+	s.advanceOverruns(longRunTime, 3*second)
+	s.submit("first", 100, minute, hour, withMemory(cellMemory/2), startingAt(s.now+minute))
+	next := s.submit("next", 100, minute, hour, withMemory(cellMemory/2), startingAt(s.now+minute))
+
+	s.cancel("first")
+
+	expectEqual(t, "beneficiary_id", s.tasks["job"].Eviction.GetBeneficiaryId(), next.Id)
+}

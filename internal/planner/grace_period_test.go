@@ -136,3 +136,50 @@ func TestSavingLeaseAboveALoweredQuotaKeepsItsPowerUntilTheQuotaIsUsed(t *testin
 
 	s.expectPowerFor("job", second)
 }
+
+// newShardWithOverrunBeforeGap returns a shard whose task "job" leases most of its tenant's quota on p0, which has a gap from gapDelay to 2 minutes from now.
+func newShardWithOverrunBeforeGap(t *testing.T, gapDelay int64) *testShard {
+	s := newTestShard(t, 3, 1)
+	s.setQuota(&pb.Quota{Tenant: "default", RunningPower: 1000 * watt})
+	s.submit("job", 800, second, hour, mayOverrun, withoutSuspension, withGracePeriod(2*second), onPlatform("p0"))
+	s.advanceOverruns(longRunTime, 10*second)
+	s.setLinkPlanSetting(&pb.LinkPlan{Platform: "p0", GroundLink: []*pb.LinkStep{{Start: s.now + gapDelay}, {Start: s.now + 2*minute, BitsPerSecond: 1e9}}})
+	return s
+}
+
+func TestTaskThatTakesTheQuotaOfALeaseAwaitsItsSaveAfterAGap(t *testing.T) {
+	s := newShardWithOverrunBeforeGap(t, second)
+
+	task := s.submit("task", 800, minute, hour, onPlatform("p1"))
+
+	if signalAt := s.tasks["job"].Eviction.GetSignalAt(); signalAt < s.now+2*minute || task.Decision.WindowStart < signalAt+2*second {
+		t.Errorf("signal_at=%d and window_start=%d, expected a save after the contact at %d", signalAt, task.Decision.WindowStart, s.now+2*minute)
+	}
+}
+
+func TestLeaseThatEndsInAGapSavesBeforeIt(t *testing.T) {
+	s := newShardWithOverrunBeforeGap(t, 30*second)
+
+	s.submit("task", 800, minute, hour, onPlatform("p1"), startingAt(s.now+minute))
+
+	s.awaitSave("job", 25*second)
+}
+
+func TestWindowWaitsForTheGracePeriodOfALeaseThatHasJustStarted(t *testing.T) {
+	const gracePeriod = 30 * second
+	s := newTestShard(t, 3, 1)
+	s.submit("job", 100, second, hour, mayOverrun, withGracePeriod(gracePeriod), withMemory(cellMemory), onPlatform("p0"))
+	s.advanceOverruns(longRunTime, 10*second)
+	s.submit("window", 100, minute, hour, withMemory(cellMemory), onPlatform("p0"), startingAt(s.now+45*second))
+	s.awaitSave("job", 15*second)
+	s.advance(25 * second)
+	s.handOff("job", 40*second)
+
+	s.awaitSave("job", 10*second)
+
+	expectEqual(t, "epoch", s.tasks["job"].Epoch, 3)
+	s.expectPowerFor("job", gracePeriod-100)
+	s.handOff("job", 45*second)
+	s.advanceOverruns(longRunTime, 2*minute)
+	expectEqual(t, "the window has begun", s.tasks["window"].StartedAt != 0, true)
+}

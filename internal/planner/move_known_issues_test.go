@@ -17,11 +17,7 @@ func TestJobResumesAfterACutAlthoughItsRebalancingStillTransfers(t *testing.T) {
 	s.publish("p0-c0", 2000)
 	s.transferUntil("a", s.now+10*second)
 
-	var violation error
-	if power := s.sumPower("a"); power != 1500 {
-		violation = fmt.Errorf("power=%d W 10 s after the cut, expected 1500 W", power)
-	}
-	require.ExpectedFailure(t, "cut-stalls-move", violation)
+	expectEqual(t, "power 10 s after the cut", s.sumPower("a"), 1500)
 }
 
 func TestSignalledTaskEndsAtItsDeadlineAlthoughItsMoveStillTransfers(t *testing.T) {

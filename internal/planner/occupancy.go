@@ -111,5 +111,9 @@ func (p *Planner) shouldAwaitVacancy(now int64, task *ledgerpb.Task) bool {
 	if cell := p.state.Cell(task.Cell); cell.HasLeases() && !isOccupied {
 		isOccupied = ledger.GetExclusiveFootprint(ledger.GetInstanceFootprint(task.Spec)).FindShortfall(cell.GetVacancy()).IsFound()
 	}
-	return isOccupied && now+vacancyPollInterval < min(task.Reservation[0].Start+maxVacancyDelay, lifecycle.GetReservationEnd(task), lifecycle.ComputeLatestStart(task)+lifecycle.ProfilePadding)
+	end := min(task.Reservation[0].Start+maxVacancyDelay, lifecycle.GetReservationEnd(task), lifecycle.ComputeLatestStart(task)+lifecycle.ProfilePadding)
+	if !ledger.IsAccepting(task.Decision.Outcome) {
+		end = min(end, task.Spec.Deadline-lifecycle.RejectionMargin)
+	}
+	return isOccupied && now+vacancyPollInterval < end
 }

@@ -543,7 +543,7 @@ func TestCriticalWindowThatHasAwaitedItsPredecessorRevokesALaterOne(t *testing.T
 	s := newTestShard(t, 1, 1)
 	s.hasManualExits = true
 	end := s.submit("predecessor", 100, 5*second, hour, asCritical, asProgram, withMemory(cellMemory)).Reservation[0].End
-	s.submit("other/critical", 100, second, 8700, asCritical, withMemory(cellMemory))
+	s.submit("other/critical", 100, 3*second, 10700, asCritical, withMemory(cellMemory))
 	s.submit("third/later", 100, minute, hour, asBatch, withMemory(cellMemory), startingAt(lifecycle.GetReservationEnd(s.tasks["other/critical"])))
 	s.advance(end - s.now + 700)
 

@@ -53,7 +53,12 @@ func (p *Planner) listVictims(now int64, task *ledgerpb.Task, cell *ledger.Cell,
 	transaction := &ledgerpb.Transaction{Time: now, Tasks: append(slices.Clip(displaced), placed)}
 	for lessee, expiresAt := range p.listQuotaExpiries(transaction, owner) {
 		if lessee.Spec.ForbidSuspension || ledger.SavesOnStopSignal(lessee) {
-			victims = append(victims, preemption.Victim{Task: lessee, ReleaseAt: expiresAt, IsFenced: lessee.Spec.ForbidSuspension})
+			victim := preemption.Victim{Task: lessee, ReleaseAt: expiresAt, IsFenced: lessee.Spec.ForbidSuspension}
+			gapStart, gapEnd, hasGap := p.state.GetNextGap(p.state.Cell(lessee.Cell).Record.Platform, now)
+			if hasGap && gapEnd != Never && gapStart < now+p.estimateSaveTime(lessee) {
+				victim.ContactAt = gapEnd + gapReportDelay
+			}
+			victims = append(victims, victim)
 		}
 	}
 	if cell.HasLeases() {

@@ -107,7 +107,7 @@ func (p *Planner) speedUpTasks(now int64, cell *cellEntry) bool {
 
 // speedUpTask commits a profile that covers the task, finishes it earlier or runs it until its eviction, and reports whether it has.
 func (p *Planner) speedUpTask(now int64, cell *cellEntry, old *ledgerpb.Task, isCovered bool) bool {
-	if old.Move != nil && (isCovered && !old.Move.DiscardsWork || !mayResumeDuringMove(now, old)) || lifecycle.ComputeRemainingWork(now, old) == 0 && !isInGap(now, old) {
+	if old.Move != nil && (isCovered && !old.Move.DiscardsWork || !p.mayResumeDuringMove(now, old)) || lifecycle.ComputeRemainingWork(now, old) == 0 && !isInGap(now, old) {
 		return false
 	}
 	demand := p.newCellDemand(now, old, cell)
@@ -156,15 +156,15 @@ func (p *Planner) resumeMovingTasks(now int64, cell *cellEntry) {
 }
 
 // mayResumeDuringMove reports whether a moving task that has lost its reservation may get another on its source. A job that saves
-// on its stop signal needs power for its grace period, and could not save later work. For any other job, only an evacuation's
-// target was chosen for a run during the transfer. A new profile ends a move that would discard work; see copyForResumption.
-func mayResumeDuringMove(now int64, task *ledgerpb.Task) bool {
+// on its stop signal needs power for its grace period, and could not save later work. An evacuation's target was chosen for a run during the transfer.
+// Any other job needs the slack to send its whole state again. A new profile ends a move that would discard work; see copyForResumption.
+func (p *Planner) mayResumeDuringMove(now int64, task *ledgerpb.Task) bool {
 	move := task.Move
 	if move.DiscardsWork || move.Target == "" {
 		return move.DiscardsWork
 	}
 	if !ledger.SavesOnStopSignal(task) {
-		return move.IsEvacuation
+		return move.IsEvacuation || ledger.CanSaveAtAnyTime(task) && now+2*p.estimateSaveTime(task) < lifecycle.ComputeLatestHandoff(now, task)
 	}
 	// The signal follows the staging, whose end the ledger does not record.
 	mayBeInGrace := now < move.StartedAt+task.Spec.StopGracePeriod || ledger.RequiresStaging(task)

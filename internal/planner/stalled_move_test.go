@@ -90,6 +90,7 @@ func TestSlowRebalancingIsAbortedOnlyBeforeItCostsTheDeadline(t *testing.T) {
 			s.publish("p0-c0", 100)
 			s.advance(20 * second)
 			attempt, expiry := s.tasks["a"].Move.Attempt, lifecycle.ComputeExpiry(s.tasks["a"])
+			s.transferUntil("a", expiry-9*second) // With more slack, the job would resume during the move.
 			s.publish("p0-c0", 2000)
 
 			s.transferUntil("a", expiry-rebalancingAbortLead-1)

@@ -19,7 +19,9 @@ func ReserveGracePeriod(state *ledger.State, host Host, now int64, cell *ledger.
 	if !isRunning {
 		duration += lifecycle.ProfilePadding
 	}
-	duration = min(duration, min(GetReleaseTime(task), task.Spec.Deadline)-now)
+	if duration = min(duration, task.Spec.Deadline-now); task.Lease == nil {
+		duration = min(duration, GetReleaseTime(task)-now) // For a lease, the reconciliation postpones that release.
+	}
 	for ; duration > lifecycle.StartLead; duration /= 2 {
 		gaps := listGaps(present, timeline.Grant{Start: now, End: now + duration, Load: lifecycle.GetMinLoad(task.Spec)})
 		if len(gaps) == 0 {

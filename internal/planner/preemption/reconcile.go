@@ -150,9 +150,9 @@ func (c *Reconciler) ListLeaseVictims(cell *ledger.Cell, transaction *ledgerpb.T
 		switch {
 		case o.task.Lease == nil:
 		case fenceTime < getFenceTime(o.task), o.releaseAt < GetReleaseTime(o.task):
-			victims = append(victims, Victim{o.task, fenceTime, true})
+			victims = append(victims, Victim{Task: o.task, ReleaseAt: fenceTime, IsFenced: true})
 		case ledger.SavesOnStopSignal(o.task) && getEnd(o.profile) < lifecycle.GetReservationEnd(o.task):
-			victims = append(victims, Victim{o.task, getEnd(o.profile), false})
+			victims = append(victims, Victim{Task: o.task, ReleaseAt: getEnd(o.profile)})
 		}
 	}
 	return victims
@@ -448,13 +448,12 @@ func (r *reconciliation) allotFootprint(o *occupant) {
 // findWindowClaim returns the start and the claim of the first window that needs the footprint of task and may take it.
 func (r *reconciliation) findWindowClaim(task *ledgerpb.Task, footprint timeline.Load) (int64, Claim) {
 	revokesLoan := ledger.IsBorrowing(task) || task.Eviction.GetRevokesLoan()
-	mayEvict := task.Lease != nil || revokesLoan
 	for _, window := range r.windows {
 		if window.start >= task.Spec.Deadline && task.Lease != nil {
 			break
 		}
 		rank, ownRank := ledger.GetRank(window.task), ledger.GetRank(task)
-		mayEvict = mayEvict || rank > ownRank || window.task.Id == task.Eviction.BeneficiaryId && ledger.Outranks(window.task, rank, task, ownRank)
+		mayEvict := task.Lease != nil || revokesLoan || rank > ownRank || window.task.Id == task.Eviction.BeneficiaryId && ledger.Outranks(window.task, rank, task, ownRank)
 		shortfall := window.findShortfall(footprint, r.budget.At(max(r.now, window.start)).Free().Minus(r.keptFootprint))
 		// Without the occupant, the window would still wait for a job that has outlasted its reservation.
 		isFutile := shortfall.Available < 0 && !ledger.HasScheduledEviction(task)
@@ -479,6 +478,7 @@ func (o *occupant) reviseTask(now int64, old, task *ledgerpb.Task) bool {
 	}
 	isChanged := o.releaseAt != GetReleaseTime(old)
 	if o.releaseAt != timeline.Forever {
+		isChanged = isChanged || o.footprintClaim.BeneficiaryID != old.Eviction.BeneficiaryId
 		task.Eviction = o.footprintClaim.newEviction(o.releaseAt, true)
 	} else if ledger.HasScheduledEviction(task) {
 		task.Eviction = GetClaim(task).newEviction(now, false)
@@ -510,7 +510,7 @@ func scheduleEvictions(link Link, now int64, cell *ledger.Cell, tasks []*ledgerp
 	for _, task := range evicted {
 		signalAt, releaseAt := task.Move.GetStartedAt(), task.Eviction.ReleaseAt
 		if task.Move == nil {
-			signalAt = computeSignalTime(link, now, task, stateBytes)
+			signalAt = computeSignalTime(link, now, cell, task, stateBytes)
 		}
 		if !task.Eviction.TakesFootprint {
 			releaseAt = cmp.Or(lifecycle.GetReservationEnd(task), min(now, releaseAt))

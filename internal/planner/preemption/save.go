@@ -70,6 +70,8 @@ type Victim struct {
 	ReleaseAt int64
 	// IsFenced is false if the instance is only suspended, and so needs time only for its stop signal.
 	IsFenced bool
+	// ContactAt is the time before which no save can begin, because of a gap, or 0.
+	ContactAt int64
 }
 
 // ListVictimGrants returns the power that victims have from now until end.
@@ -106,7 +108,7 @@ func FindSaveEnd(link Link, now int64, task *ledgerpb.Task, victims []Victim) (s
 		if victim.IsFenced {
 			duration = ComputeSaveTime(link, victim.Task, stateBytes)
 		}
-		if end := FindSaveStart(now, victim.Task) + duration; end > max(now, victim.ReleaseAt) {
+		if end := max(FindSaveStart(now, victim.Task), victim.ContactAt) + duration; end > max(now, victim.ReleaseAt) {
 			saveEnd = max(saveEnd, end)
 		}
 	}
@@ -140,8 +142,8 @@ func DelayForSaves(now int64, task *ledgerpb.Task, saveEnd int64, fitFrom func(s
 	return false
 }
 
-// computeSignalTime returns the Eviction.SignalAt of task, an instance with an eviction. stateBytes is as for ComputeSaveTime.
-func computeSignalTime(link Link, now int64, task *ledgerpb.Task, stateBytes int64) int64 {
+// computeSignalTime returns the Eviction.SignalAt of task, an instance on cell with an eviction. stateBytes is as for ComputeSaveTime.
+func computeSignalTime(link Link, now int64, cell *ledger.Cell, task *ledgerpb.Task, stateBytes int64) int64 {
 	spec, profileEnd, fenceTime := task.Spec, lifecycle.GetReservationEnd(task), getFenceTime(task)
 	canHandleSignal := spec.StopGracePeriod > 0 && profileEnd > now
 	if spec.Exec == nil || lifecycle.ComputeUncoveredWork(task) == 0 {
@@ -160,6 +162,10 @@ func computeSignalTime(link Link, now int64, task *ledgerpb.Task, stateBytes int
 			saveTime -= spec.StopGracePeriod
 		}
 		signalAt = min(signalAt, fenceTime-saveTime)
+		// A job that forbids suspension ends with its profile also in a gap, in which no save can begin.
+		if gapStart, _, hasGap := ledger.FindNextGap(cell.GetLinkPlan().GetGroundLink(), signalAt); hasGap && spec.ForbidSuspension && gapStart < profileEnd {
+			signalAt = min(signalAt, gapStart-saveTime)
+		}
 	}
 	if signalAt == timeline.Forever {
 		return 0

@@ -44,7 +44,9 @@ func (r *reconciliation) listShortSaves(link Link) (saves []shortSave) {
 		save := shortSave{occupant: o}
 		// A renewal gains anything at the cost of a reservation only for a suspended job whose eviction would discard work.
 		needsResumption := lifecycle.GetReservationEnd(old) <= r.now && lifecycle.GetReservationEnd(task) > r.now && o.releaseAt != timeline.Forever && HasUnsavedWork(r.now, old)
-		if o.releaseAt != GetReleaseTime(old) || needsResumption {
+		// A new instance postpones nothing until it has to save, since it may exit before that.
+		beginsInitialSave := task.Lease.GetIsInitial() && old.Move == nil && task.Move != nil
+		if o.releaseAt != GetReleaseTime(old) || needsResumption || beginsInitialSave {
 			end := min(start+ComputeSaveTime(link, task, stateBytes), task.Spec.Deadline)
 			save.footprint = timeline.Grant{Start: max(r.now, o.releaseAt), End: end, Load: ledger.GetInstanceFootprint(task.Spec)}
 		}
