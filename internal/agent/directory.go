@@ -29,7 +29,7 @@ const (
 //	ledgers-v1                 the ledgers that the cells' data belongs to
 //	cells/CELL/ingest/         the files of package spool
 //	cells/CELL/probe           written and removed by a probe of the disk
-//	cells/CELL/schedule-v1     the schedule, while the cell is out of contact
+//	cells/CELL/schedule-v1     the schedule, while the cell is out of contact or about to be
 //	cells/CELL/scrubbed        the id of the object that the scrub read last
 //	cells/CELL/store/OBJECT/   the chunk store
 //	cells/CELL/jobs/TASK/      the directories of an instance; removed at each start, unless it has an exitRecord

@@ -46,6 +46,22 @@ func (n taskInputNetwork) LocateInputs(ctx context.Context, request *agentpb.Loc
 	return sources, err
 }
 
+// recordProducerSources adds to cell.inputSources the inputs of task that sources, a Staging.ProducerSources, has provided, for which no server was asked.
+func (c *cell) recordProducerSources(task *ledgerpb.Task, sources map[uint64]*agentpb.InputSource) {
+	if len(sources) == 0 {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	known := slices.Clone(c.inputSources[task.Id].GetSources())
+	for index, input := range task.Spec.Inputs {
+		if source := sources[input.TaskId]; source != nil && index <= len(known) {
+			known = slices.Replace(known, index, min(index+1, len(known)), source)
+		}
+	}
+	c.inputSources[task.Id] = &agentpb.InputSources{Sources: known}
+}
+
 // locateOwnResults returns the sources of the outputs in results, which this cell stores. Both are by task id.
 func (c *cell) locateOwnResults(results map[uint64]*ledgerpb.Content) map[uint64]*agentpb.InputSource {
 	sources := make(map[uint64]*agentpb.InputSource, len(results))

@@ -399,6 +399,8 @@ func (s *session) applyRefusal(ctx context.Context, c *cell, refusal *agentpb.Re
 	if refusal.IsDuplicate {
 		c.applyInput(func(int64) { c.core.Relinquish() })
 		delay, isNew = duplicateRetryDelay, a.sensor.setDisplaced(c, true)
+	} else if refusal.IsUnconfirmed {
+		delay, isNew = duplicateRetryDelay, false
 	}
 	if isNew {
 		a.Logger.Error("registration refused", "cell", c.name, "error", refusal.Message)
@@ -432,13 +434,13 @@ func (s *session) registerLater(ctx context.Context, c *cell, delay time.Duratio
 }
 
 // dialCell calls dial with the named cell's transfer address. It asks a server only if the known one fails, as after a restart.
+// That address stays until a server names another, since none answers in a gap.
 func (s *session) dialCell(ctx context.Context, name string, dial func(address string) (net.Conn, error)) (connection net.Conn, err error) {
 	knownAddress, isKnown := s.addresses.Load(name)
 	if isKnown {
 		if connection, err = dial(knownAddress.(string)); err == nil {
 			return connection, nil
 		}
-		s.addresses.CompareAndDelete(name, knownAddress)
 	}
 	address, fetchErr := s.fetchAddress(ctx, name)
 	if fetchErr != nil || address == knownAddress {

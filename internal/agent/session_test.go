@@ -47,5 +47,5 @@ func TestFailedDialKeepsTheAddressWhileNoServerAnswers(t *testing.T) {
 		return &net.TCPConn{}, nil
 	})
 
-	require.ExpectedFailure(t, "failed-dial-forgets-partner", err)
+	require.NoError(t, err)
 }

@@ -183,6 +183,7 @@ func (w *workspace) startInstance(ctx context.Context, task *ledgerpb.Task) (*le
 	if err != nil {
 		return nil, err
 	}
+	c.recordProducerSources(task, w.staging.ProducerSources)
 	var jobDriver driver.Driver = synthetic.Driver{}
 	if task.Spec.Exec != nil {
 		jobDriver = c.agent.ExecDriver

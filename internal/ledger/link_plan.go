@@ -125,3 +125,16 @@ func FindNextContact(steps []*ledgerpb.LinkStep, at int64) int64 {
 func findLinkStep(steps []*ledgerpb.LinkStep, at int64) int {
 	return sort.Search(len(steps), func(index int) bool { return steps[index].Start > at }) - 1
 }
+
+// SubtractContactTime returns the latest time from which steps plan duration milliseconds of contact until end.
+func SubtractContactTime(steps []*ledgerpb.LinkStep, end, duration int64) int64 {
+	for index := findLinkStep(steps, end-1); index >= 0 && duration > 0; index-- {
+		if step := steps[index]; step.BitsPerSecond > 0 && end-step.Start >= duration {
+			break
+		} else if step.BitsPerSecond > 0 {
+			duration -= end - step.Start
+		}
+		end = steps[index].Start
+	}
+	return end - duration
+}

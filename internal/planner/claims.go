@@ -10,7 +10,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 )
 
-// Only the reports of its cells resolve a dispatch. The claim of a partner is decided at once, since the task's cell has
+// Only the reports of its cells resolve a dispatch. The claim of a partner waits for no report, since the task's cell has
 // released the job. What that cell reports waits for the partner, because a disk that was rolled back or replaced knows of no handoff.
 
 // resolveDispatch adopts the instance that a cell has started under a granted epoch, if that continues the task's last
@@ -35,8 +35,12 @@ func (p *Planner) resolveDispatch(now int64, cellName string, report *ledgerpb.C
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_CONFLICT, "cell %q is lost and must register again", cellName)
 	}
 	if cellName == old.Cell && p.liveness.AwaitsPartnerReport(now, old) {
-		p.liveness.AwaitPartner(now, old)
+		p.liveness.AwaitPartner(now, old, report)
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_CONFLICT, "the partner %q of task %d has yet to report", old.Dispatch.Partner, old.Id)
+	}
+	if own := p.liveness.FindWaitingClaim(now, old); cellName != old.Cell && supersedesHandoff(old, own, report) {
+		p.resolveDispatch(now, old.Cell, own)
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_CONFLICT, "cell %q has more work of task %d", old.Cell, old.Id)
 	}
 	if claim.HasResult && ledger.HasJobExited(old) && p.hasReported(now, old.Cell) && !ledger.IsQuarantined(p.state.Cell(old.Cell).Record) {
 		p.liveness.RecordResultHolder(now, old, cellName, claim.Epoch)
@@ -71,6 +75,19 @@ func (p *Planner) resolveDispatch(now int64, cellName string, report *ledgerpb.C
 		return p.restartLostClaim(now, task, report)
 	}
 	return result
+}
+
+// supersedesHandoff reports whether own, a claim of the task's cell or nil, is decided before handoff, that of its partner. Both cells have
+// run the job only if a disk was rolled back. own must continue the task's last version, and have the only success, or more work than a failure.
+func supersedesHandoff(task *ledgerpb.Task, own, handoff *ledgerpb.ClaimReport) bool {
+	if own.GetClaim().GetEpoch() == 0 || handoff.HasSucceeded || handoff.Claim.HasResult || handoff.IsLost ||
+		ledger.CompareVersions(own.Claim.ResumePoint.GetCheckpoint().GetContent(), ledger.GetLastVersion(task)) < 0 {
+		return false
+	}
+	getSavedWork := func(report *ledgerpb.ClaimReport) int64 {
+		return max(report.LastPoint.GetCheckpoint().GetWorkDone(), report.Claim.ResumePoint.GetCheckpoint().GetWorkDone())
+	}
+	return own.HasSucceeded || handoff.HasJobEnded && getSavedWork(own) > getSavedWork(handoff)
 }
 
 // hasReported reports whether the named cell is connected, and has told this leader what it has done out of contact.

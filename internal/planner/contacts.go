@@ -6,8 +6,8 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/planner/estimates"
 )
 
-// findFirstContact returns when the first platform that spec allows can next be given a task. That is now unless all are silent in planned gaps.
-func (p *Planner) findFirstContact(now int64, spec *ledgerpb.Spec) int64 {
+// FindFirstContact returns when the first platform that spec allows can next be given a task. That is now unless all are silent in planned gaps.
+func (p *Planner) FindFirstContact(now int64, spec *ledgerpb.Spec) int64 {
 	if !p.state.HasLinkPlans() {
 		return now
 	}

@@ -46,6 +46,9 @@ func (p *Planner) visitCell(now int64, cell *cellEntry) bool {
 		cell.sweptAt = now
 		p.failUnreportedTasks(now, cell)
 	}
+	if p.state.Policy().AdmissionPaused {
+		p.recallFirstStarts(now, cell)
+	}
 	if !cell.isSchedulable || cell.isCordoned {
 		p.revokeAdvanceReservations(now, cell)
 	}

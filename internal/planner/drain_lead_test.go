@@ -47,5 +47,17 @@ func TestDrainForAMaintenanceInAGapPrecedesTheGap(t *testing.T) {
 
 	s.expectStatus("job", pb.Status_STATUS_STARTED)
 	task := s.tasks["job"]
-	require.ExpectedFailure(t, "maintenance-in-gap-is-not-drained", checkEqual("job has begun to leave at the start of the gap", task.Move != nil || task.Cell != "p0-c0", true))
+	require.NoError(t, checkEqual("job has begun to leave at the start of the gap", task.Move != nil || task.Cell != "p0-c0", true))
+}
+
+func TestGracePeriodForAMaintenanceCountsOnlyContact(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("job", 100, hour, 24*hour, asProgram, withSmallState, withGracePeriod(20*second), onCell("p0-c0"))
+	s.planGap(40*second, 140*second)
+	s.scheduleMaintenance("p0-c0", 155*second, minute)
+
+	s.advance(20 * second)
+	expectEqual(t, "job is moving 35 s of contact before the window", s.tasks["job"].Move != nil, false)
+	s.advance(7 * second)
+	expectEqual(t, "job is moving 28 s of contact before the window", s.tasks["job"].Move != nil, true)
 }

@@ -229,7 +229,7 @@ func (p *Planner) estimateStart(now, latest int64, task *ledgerpb.Task, owner *t
 	default:
 		start = p.fleet.findStart(&query, level)
 	}
-	if contactAt := p.findFirstContact(now, task.Spec); contactAt > start {
+	if contactAt := p.FindFirstContact(now, task.Spec); contactAt > start {
 		if start = contactAt; start > latest {
 			return Never
 		}

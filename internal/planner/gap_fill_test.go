@@ -199,7 +199,7 @@ func TestNewLeaderStartsNoJobInAPlannedGap(t *testing.T) {
 
 	s.submit("job", 100, 10*second, hour, onPlatform("p0"))
 
-	require.ExpectedFailure(t, "new-leader-starts-jobs-in-gap", s.checkStatus("job", pb.Status_STATUS_PENDING))
+	require.NoError(t, s.checkStatus("job", pb.Status_STATUS_PENDING))
 }
 
 func TestPauseOfAdmissionRecallsADispatchedTask(t *testing.T) {
@@ -212,7 +212,7 @@ func TestPauseOfAdmissionRecallsADispatchedTask(t *testing.T) {
 	s.setPolicy(&pb.Policy{AdmissionPaused: true})
 	s.advance(15 * second)
 
-	require.ExpectedFailure(t, "pause-starts-dispatched-task", checkEqual("power during the pause", s.sumPower("job"), 0))
+	require.NoError(t, checkEqual("power during the pause", s.sumPower("job"), 0))
 }
 
 // The earlier parts of a visit may use the whole cost limit of each tick.

@@ -116,3 +116,20 @@ func TestStagesOfACellThatIsLostAtContactCollectTheirResultsInOrder(t *testing.T
 		s.expectStatus(requestID, pb.Status_STATUS_SUCCEEDED)
 	}
 }
+
+func TestEvacuationSkipsAStageThatTheMoveOfItsProducerHasRecalled(t *testing.T) {
+	s := newShardWithDispatchedStages(t)
+	s.register("p1-c0", &pb.Agent{DiskId: 1, BootId: 1, StorageBytes: 1 << 40, MemoryBytes: 1 << 30})
+	s.publish("p1-c0", 2000)
+	s.advance(s.tasks["stage1"].Dispatch.Start + second - s.now)
+	// The next revision of a producer fences a stage that names another of its epochs.
+	stage := lifecycle.CopyTask(s.tasks["stage1"])
+	gaps.EditDispatch(stage).Producers = []*pb.Producer{{TaskId: s.tasks["stage0"].Id, Epoch: s.tasks["stage0"].Epoch + 2}}
+	require.NoError(t, s.planner.committer.CommitTasks(s.now, stage))
+
+	s.publishEdited(func(telemetry *pb.Telemetry) { telemetry.Degraded = true })
+	s.advance(second)
+
+	expectEqual(t, "target of the producer", s.tasks["stage0"].Move.GetTarget(), "p1-c0")
+	s.expectStatus("stage1", pb.Status_STATUS_PENDING)
+}

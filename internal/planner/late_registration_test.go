@@ -30,7 +30,11 @@ func TestAgentWhoseClockWasSetBackRegistersOnceItsPredecessorIsSilent(t *testing
 	s.silentCells = map[string]bool{"p0-c0": true}
 	s.advance(liveness.UnreachableTimeout)
 
-	s.register("p0-c0", &pb.Agent{DiskId: 1, BootId: earlierBootID})
+	agent := &pb.Agent{DiskId: 1, BootId: earlierBootID}
+	refusal := s.tryCommand(&pb.Command{Kind: &pb.Command_Register{Register: &pb.Registration{Cell: "p0-c0", Platform: "p0", Agent: agent}}}).Refusal
+	expectEqual(t, "refusal of the first registration", refusal, pb.Refusal_REFUSAL_UNCONFIRMED_AGENT)
+	s.advance(500)
+	s.register("p0-c0", agent)
 
 	if bootID := s.state.Cell("p0-c0").Record.Agent.BootId; bootID != earlierBootID {
 		t.Errorf("boot_id = %d, expected %d", bootID, earlierBootID)
@@ -49,5 +53,24 @@ func TestLateRegistrationWithANewLeaderFencesNoJob(t *testing.T) {
 		Cell: "p0-c0", Platform: "p0", Agent: &pb.Agent{DiskId: 1, BootId: deadBootID, StorageBytes: 1 << 40, MemoryBytes: 1 << 30},
 	}}})
 
-	require.ExpectedFailure(t, "late-registration-restarts-jobs", checkEqual("epoch", s.tasks["job"].Epoch, expectedEpoch))
+	require.NoError(t, checkEqual("epoch", s.tasks["job"].Epoch, expectedEpoch))
+}
+
+func TestLateRegistrationsAfterAnOutageFenceNoJob(t *testing.T) {
+	const deadBootID, liveBootID = 2, 3
+	s := newTestShard(t, 1, 1)
+	for _, bootID := range []uint64{deadBootID, liveBootID} {
+		s.register("p0-c0", &pb.Agent{DiskId: 1, BootId: bootID, StorageBytes: 1 << 40, MemoryBytes: 1 << 30})
+	}
+	expectedEpoch := s.submit("job", 100, minute, hour).Epoch
+	s.silentCells = map[string]bool{"p0-c0": true}
+	s.advance(2 * liveness.UnreachableTimeout)
+
+	for range 2 {
+		s.tryCommand(&pb.Command{Kind: &pb.Command_Register{Register: &pb.Registration{
+			Cell: "p0-c0", Platform: "p0", Agent: &pb.Agent{DiskId: 1, BootId: deadBootID, StorageBytes: 1 << 40, MemoryBytes: 1 << 30},
+		}}})
+	}
+
+	expectEqual(t, "epoch", s.tasks["job"].Epoch, expectedEpoch)
 }

@@ -289,16 +289,58 @@ func TestResultOfARolledBackCellPrecedesAJobOnItsPartner(t *testing.T) {
 	g.enterGap()
 	g.endGap()
 	result := g.newResetClaim()
-	result.HasJobEnded = true
+	result.HasJobEnded, result.HasSucceeded = true, true
 	g.returnCell("p0-c0", &pb.ContactReport{Ended: []*pb.Instance{{TaskId: g.dispatched.Id, Epoch: 2}}, Claims: []*pb.ClaimReport{result}})
 
 	g.returnPartnerWithJob()
+
+	g.expectInstance("p0-c0", 2)
+	if !ledger.HasJobExited(g.getTask()) {
+		t.Errorf("task = %v, expected one whose job has exited", g.getTask())
+	}
+}
+
+func TestResultOfARolledBackCellThatFollowsTheClaimOfItsPartner(t *testing.T) {
+	g := newGapTest(t, 2)
+	g.enterGap()
+	g.endGap()
+	g.returnPartnerWithJob()
+	result := g.newResetClaim()
+	result.HasJobEnded, result.HasSucceeded = true, true
+
+	g.returnCell("p0-c0", &pb.ContactReport{Ended: []*pb.Instance{{TaskId: g.dispatched.Id, Epoch: 2}}, Claims: []*pb.ClaimReport{result}})
 
 	var violation error
 	if task := g.getTask(); !ledger.HasJobExited(task) {
 		violation = fmt.Errorf("the job runs on %s under epoch=%d, expected the result of p0-c0", task.Cell, task.Epoch)
 	}
 	require.ExpectedFailure(t, "late-report-loses-work", violation)
+}
+
+func TestFailureOfARolledBackCellYieldsToAJobOnItsPartner(t *testing.T) {
+	g := newGapTest(t, 2)
+	g.enterGap()
+	g.endGap()
+	failure := g.newResetClaim()
+	failure.HasJobEnded = true
+	g.returnCell("p0-c0", &pb.ContactReport{Claims: []*pb.ClaimReport{failure}})
+
+	g.returnPartnerWithJob()
+
+	g.expectInstance(g.getPartner(), 3)
+}
+
+func TestPointOfARolledBackCellPrecedesAnEarlyFailureOnItsPartner(t *testing.T) {
+	g := newGapTest(t, 2)
+	g.enterGap()
+	g.endGap()
+	own, handoff := g.newResetClaim(), g.newClaim(3)
+	own.LastPoint, handoff.HasJobEnded = g.newPoint(2, 40, "p0-c0"), true
+	g.returnCell("p0-c0", &pb.ContactReport{Claims: []*pb.ClaimReport{own}})
+
+	g.returnCell(g.getPartner(), &pb.ContactReport{Claims: []*pb.ClaimReport{handoff}})
+
+	g.expectInstance("p0-c0", 2)
 }
 
 func TestPartnerDeliversTheResultOfAProcessThatWasReplaced(t *testing.T) {

@@ -19,7 +19,7 @@ import (
 const (
 	maxMaintenanceWindows = 16
 	// The drain begins minDrainLead milliseconds, plus drainLeadFactor times the wire time of the cell's data,
-	// plus the longest grace period of the jobs that must move, before the window.
+	// plus the longest grace period of the jobs that must move, before the window. A move needs the servers, so only planned contact counts.
 	minDrainLead    = 10_000
 	drainLeadFactor = 3
 	// maxGracePeriod is the limit of Spec.StopGracePeriod.
@@ -129,7 +129,7 @@ func (p *Planner) isDrainDue(now int64, cell *ledger.Cell, record *ledgerpb.Cell
 // isInDrainLead reports whether the drain for window has begun by time, given the cell's present jobs and data.
 func (p *Planner) isInDrainLead(time int64, cell *ledger.Cell, window *ledgerpb.MaintenanceWindow) bool {
 	transferStart := p.estimateTransferStart(cell, window)
-	if time >= transferStart || time < transferStart-maxGracePeriod {
+	if time >= transferStart || time < subtractContactTime(cell, transferStart, maxGracePeriod) {
 		return time >= transferStart
 	}
 	p.committer.AddCost(int64(cell.TaskCount() / 4))
@@ -155,14 +155,18 @@ func (p *Planner) estimateTransferStart(cell *ledger.Cell, window *ledgerpb.Main
 	}
 	transferStart := int64(Never)
 	for _, start := range slices.Backward(slices.Sorted(maps.Keys(bytesByStart))) {
-		transferStart = min(transferStart, start) - drainLeadFactor*p.replicas.EstimateTransferTime(cell.Name, bytesByStart[start])
+		transferStart = subtractContactTime(cell, min(transferStart, start), drainLeadFactor*p.replicas.EstimateTransferTime(cell.Name, bytesByStart[start]))
 	}
-	return transferStart - minDrainLead
+	return subtractContactTime(cell, transferStart, minDrainLead)
+}
+
+func subtractContactTime(cell *ledger.Cell, end, duration int64) int64 {
+	return ledger.SubtractContactTime(cell.GetLinkPlan().GetGroundLink(), end, duration)
 }
 
 // isStopSignalDue reports whether the task occupies cell beyond transferStart, and has at most its grace period from time until then.
 func isStopSignalDue(time, transferStart int64, cell *ledger.Cell, task *ledgerpb.Task) bool {
-	return time >= transferStart-task.Spec.StopGracePeriod && ledger.GetOccupation(task, cell.Name).End > transferStart
+	return time >= subtractContactTime(cell, transferStart, task.Spec.StopGracePeriod) && ledger.GetOccupation(task, cell.Name).End > transferStart
 }
 
 // IsEvacuationDue reports whether a started task must leave its evacuating cell now.

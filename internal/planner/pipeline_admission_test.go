@@ -324,7 +324,7 @@ func TestPipelinesThatFitAfterAGapWaitForTheContact(t *testing.T) {
 	for _, prefix := range prefixes {
 		violation = errors.Join(violation, s.checkStatus(prefix+"-mosaic", pb.Status_STATUS_SUCCEEDED))
 	}
-	require.ExpectedFailure(t, "gap-rejects-fitting-pipelines", violation)
+	require.NoError(t, violation)
 }
 
 func TestStageThatSucceededBeforeItsConsumerCountsAsBegunWork(t *testing.T) {
@@ -339,5 +339,5 @@ func TestStageThatSucceededBeforeItsConsumerCountsAsBegunWork(t *testing.T) {
 	s.tryWithFinished(newSubmitCommand("mosaic", s.newSpec(1500, 15*second, 74*second, asBatch, onPlatform("p0"), dependingOn("tile0", "tile1"))))
 	s.advance(85 * second)
 
-	require.ExpectedFailure(t, "begun-pipeline-is-rejected", s.checkStatus("mosaic", pb.Status_STATUS_SUCCEEDED))
+	require.NoError(t, s.checkStatus("mosaic", pb.Status_STATUS_SUCCEEDED))
 }

@@ -23,6 +23,15 @@ func (p *Planner) RecallDispatch(now int64, old *ledgerpb.Task, reason umbrav1.R
 	return p.committer.CommitTasks(now, task) == nil
 }
 
+// recallFirstStarts recalls, for a pause of admission, the cell's dispatched tasks that have never run.
+func (p *Planner) recallFirstStarts(now int64, cell *cellEntry) {
+	for old := range p.state.RereadTasks(cell.StartedTasks) {
+		if old.StartedAt > now {
+			p.RecallDispatch(now, old, umbrav1.ReasonCode_REASON_CODE_ADMISSION_PAUSED)
+		}
+	}
+}
+
 // isRecallable reports whether the task is dispatched and not stopping, and its cell has shown that backfill has not started its job.
 func (p *Planner) isRecallable(now int64, task *ledgerpb.Task) bool {
 	return ledger.AwaitsStart(task, now) && !ledger.IsStopping(task) && p.hasReported(now, task.Cell)

@@ -95,5 +95,27 @@ func TestFencedTaskAwaitsTheAnswerToItsStop(t *testing.T) {
 	s.silentCells = nil
 	s.advance(second)
 
-	require.ExpectedFailure(t, "stop-overtakes-point", s.checkStatus("job", pb.Status_STATUS_PENDING))
+	s.expectStatus("job", pb.Status_STATUS_PENDING)
+	s.advance(10 * second)
+	s.expectStatus("job", pb.Status_STATUS_STARTED)
+}
+
+func TestResultThatIsCollectedAfterARecallHasItsStartAndItsCell(t *testing.T) {
+	s, dispatched := newShardWithDrainedDispatch(t)
+	s.execute(&pb.Command{Kind: &pb.Command_FenceCell{FenceCell: "p0-c0"}})
+	expectEqual(t, "started_at after the fence", s.tasks["job"].StartedAt, 0)
+	s.silentCells = map[string]bool{"p0-c0": true}
+	s.advance(102 * second)
+	s.silentCells = nil
+	s.advance(second)
+
+	s.execute(&pb.Command{Kind: &pb.Command_Report{Report: &pb.Report{Cell: "p0-c0", Kind: &pb.Report_Contact{Contact: &pb.ContactReport{
+		Ended: []*pb.Instance{{TaskId: dispatched.Id, Epoch: dispatched.Epoch}},
+	}}}}})
+	exitedAt := s.now - 10*second
+	s.execute(newExitCommand(s.tasks["job"], &pb.ExitReport{ExitedAt: exitedAt, WorkDone: dispatched.Spec.Power * 5 * second}))
+
+	s.expectStatus("job", pb.Status_STATUS_SUCCEEDED)
+	expectEqual(t, "started_at", s.tasks["job"].StartedAt, exitedAt-5*second)
+	expectEqual(t, "cell", s.tasks["job"].Cell, "p0-c0")
 }

@@ -208,6 +208,7 @@ func (c *Core) newRegistrationCall(session *Session, registrations []*ledgerpb.R
 			if result.Refusal != ledgerpb.Refusal_REFUSAL_NONE {
 				c.RefuseRegistration(session, &agentpb.RegistrationRefusal{
 					Cell: registrations[index].Cell, Message: result.Message, IsDuplicate: result.Refusal == ledgerpb.Refusal_REFUSAL_CONFLICT,
+					IsUnconfirmed: result.Refusal == ledgerpb.Refusal_REFUSAL_UNCONFIRMED_AGENT,
 				})
 			}
 		}

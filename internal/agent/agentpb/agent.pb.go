@@ -865,7 +865,9 @@ type ScheduleFlags struct {
 	// checkpoints from and to this cell yield the backplane.
 	PlatformEvacuating bool `protobuf:"varint,1,opt,name=platform_evacuating,json=platformEvacuating,proto3" json:"platform_evacuating,omitempty"`
 	// The platform's unreachable cells, which the agent probes over the backplane.
-	SilentCells   []*CellAddress `protobuf:"bytes,280,rep,name=silent_cells,json=silentCells,proto3" json:"silent_cells,omitempty"`
+	SilentCells []*CellAddress `protobuf:"bytes,280,rep,name=silent_cells,json=silentCells,proto3" json:"silent_cells,omitempty"`
+	// The start of the present or next planned gap of the platform's ground link, or 0.
+	NextGapAt     int64 `protobuf:"varint,281,opt,name=next_gap_at,json=nextGapAt,proto3" json:"next_gap_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -912,6 +914,13 @@ func (x *ScheduleFlags) GetSilentCells() []*CellAddress {
 		return x.SilentCells
 	}
 	return nil
+}
+
+func (x *ScheduleFlags) GetNextGapAt() int64 {
+	if x != nil {
+		return x.NextGapAt
+	}
+	return 0
 }
 
 type CellAddress struct {
@@ -1036,8 +1045,10 @@ type RegistrationRefusal struct {
 	IsDuplicate bool `protobuf:"varint,3,opt,name=is_duplicate,json=isDuplicate,proto3" json:"is_duplicate,omitempty"`
 	// The platform has moved to another shard since SessionRequest.registered_at, so the agent must locate it again.
 	HasPlatformMoved bool `protobuf:"varint,4,opt,name=has_platform_moved,json=hasPlatformMoved,proto3" json:"has_platform_moved,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The process must show that it is alive by registering again soon. Its jobs go on meanwhile.
+	IsUnconfirmed bool `protobuf:"varint,5,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegistrationRefusal) Reset() {
@@ -1094,6 +1105,13 @@ func (x *RegistrationRefusal) GetIsDuplicate() bool {
 func (x *RegistrationRefusal) GetHasPlatformMoved() bool {
 	if x != nil {
 		return x.HasPlatformMoved
+	}
+	return false
+}
+
+func (x *RegistrationRefusal) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
 	}
 	return false
 }
@@ -1326,22 +1344,24 @@ const file_agent_agentpb_agent_proto_rawDesc = "" +
 	"kept_until\x18\x03 \x01(\x03R\tkeptUntil\"1\n" +
 	"\vRecordDelta\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"~\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\x9f\x01\n" +
 	"\rScheduleFlags\x12/\n" +
 	"\x13platform_evacuating\x18\x01 \x01(\bR\x12platformEvacuating\x12<\n" +
-	"\fsilent_cells\x18\x98\x02 \x03(\v2\x18.umbra.agent.CellAddressR\vsilentCells\";\n" +
+	"\fsilent_cells\x18\x98\x02 \x03(\v2\x18.umbra.agent.CellAddressR\vsilentCells\x12\x1f\n" +
+	"\vnext_gap_at\x18\x99\x02 \x01(\x03R\tnextGapAt\";\n" +
 	"\vCellAddress\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"k\n" +
 	"\fReportResult\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12/\n" +
-	"\arefusal\x18\x03 \x01(\x0e2\x15.umbra.ledger.RefusalR\arefusal\"\x94\x01\n" +
+	"\arefusal\x18\x03 \x01(\x0e2\x15.umbra.ledger.RefusalR\arefusal\"\xbb\x01\n" +
 	"\x13RegistrationRefusal\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12!\n" +
 	"\fis_duplicate\x18\x03 \x01(\bR\visDuplicate\x12,\n" +
-	"\x12has_platform_moved\x18\x04 \x01(\bR\x10hasPlatformMoved\"$\n" +
+	"\x12has_platform_moved\x18\x04 \x01(\bR\x10hasPlatformMoved\x12%\n" +
+	"\x0eis_unconfirmed\x18\x05 \x01(\bR\risUnconfirmed\"$\n" +
 	"\bRedirect\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\">\n" +
 	"\x12ResolveCellRequest\x12\x12\n" +

@@ -823,6 +823,13 @@ func (m *ScheduleFlags) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NextGapAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextGapAt))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc8
+	}
 	if len(m.SilentCells) > 0 {
 		for iNdEx := len(m.SilentCells) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.SilentCells[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -976,6 +983,16 @@ func (m *RegistrationRefusal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsUnconfirmed {
+		i--
+		if m.IsUnconfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.HasPlatformMoved {
 		i--
@@ -1379,6 +1396,9 @@ func (m *ScheduleFlags) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.NextGapAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextGapAt))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1439,6 +1459,9 @@ func (m *RegistrationRefusal) SizeVT() (n int) {
 		n += 2
 	}
 	if m.HasPlatformMoved {
+		n += 2
+	}
+	if m.IsUnconfirmed {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3373,6 +3396,25 @@ func (m *ScheduleFlags) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 281:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextGapAt", wireType)
+			}
+			m.NextGapAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextGapAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3764,6 +3806,26 @@ func (m *RegistrationRefusal) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasPlatformMoved = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnconfirmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

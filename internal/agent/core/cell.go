@@ -153,6 +153,9 @@ func (c *Cell) ApplyUpdate(update *agentpb.ScheduleUpdate) {
 		c.clearSchedule()
 		defer c.forgetLostInstances()
 	}
+	if len(update.Tasks)+len(update.RemovedTaskIds)+len(update.Objects)+len(update.RemovedObjectIds) > 0 {
+		c.stored.isCurrent = false
+	}
 	c.applyRecords(update)
 }
 
@@ -209,7 +212,7 @@ func (c *Cell) clearSchedule() {
 // EndSession records that the session is lost. Jobs keep following their profiles.
 func (c *Cell) EndSession(now int64) {
 	if c.isSynchronized {
-		c.isSynchronized, c.sessionEndedAt = false, now
+		c.isSynchronized, c.sessionEndedAt, c.stored.isCurrent = false, now, false
 		c.wakeJobs()
 	}
 }
@@ -258,6 +261,9 @@ func (c *Cell) CompleteOperation(now int64, operation *Operation, result Result)
 	case operation.Task == nil:
 		c.completeObjectOperation(c.findObject(operation.ID), result)
 	default:
+		if c.isSynchronized && stagesInputs(operation) {
+			c.stored.isCurrent = false
+		}
 		c.completeJobOperation(c.wakeJob(operation.ID), result)
 	}
 }

@@ -148,8 +148,8 @@ func (j *job) isClaimLost() bool { return !j.claim.mayRun && j.phase != phaseExi
 // describeClaim returns the report of the job's claim, which the caller sends.
 func (j *job) describeClaim() *ledgerpb.ClaimReport {
 	cl := j.claim
-	report := &ledgerpb.ClaimReport{Claim: cl.Claim, HasJobEnded: j.phase == phaseExited && !j.isLive() || j.hasEnded, IsLost: j.isClaimLost()}
-	if !j.holdsSuccess() {
+	report := &ledgerpb.ClaimReport{Claim: cl.Claim, HasJobEnded: j.phase == phaseExited && !j.isLive() || j.hasEnded, IsLost: j.isClaimLost(), HasSucceeded: j.holdsSuccess()}
+	if !report.HasSucceeded {
 		report.LastPoint = j.findSavedPoint(cl.Epoch)
 		if cl.Epoch == 0 && cl.ResumePoint == nil {
 			report.LastPoint = j.findSavedPoint(cl.Dispatched.Epoch)

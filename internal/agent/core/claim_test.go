@@ -1,7 +1,6 @@
 package core_test
 
 import (
-	"fmt"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -10,6 +9,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -236,9 +236,49 @@ func TestPartnerStartsAJobThatHasOutlastedItsDuration(t *testing.T) {
 	h.complete(core.OperationSync, core.Result{})
 	h.elapse(second)
 
-	var violation error
-	if h.draw.Power != task.Spec.Power {
-		violation = fmt.Errorf("power = %d, expected %d", h.draw.Power, task.Spec.Power)
+	h.expectPower(task.Spec.Power)
+	h.elapse(task.Lease.Segments[0].End - h.now)
+	h.expectPower(0) // Only the lease counts toward the tenant's quota.
+}
+
+func TestScheduleIsStoredAroundTheStartOfAPlannedGap(t *testing.T) {
+	task := newDispatchedTask(1, hour)
+	h := newHarness(t, task)
+	h.apply(&agentpb.ScheduleUpdate{Flags: &agentpb.ScheduleFlags{NextGapAt: h.now + 60*second}})
+	h.elapse(49 * second)
+	h.expectNoOperation(core.OperationStoreSchedule)
+	expectStoredTaskCount := func(expected int) {
+		t.Helper()
+		if stored := h.complete(core.OperationStoreSchedule, core.Result{}).Schedule; len(stored.GetTasks()) != expected {
+			t.Errorf("stored schedule = %v, expected %d tasks", stored, expected)
+		}
+		h.expectNoOperation(core.OperationStoreSchedule)
 	}
-	require.ExpectedFailure(t, "overrun-never-starts-on-partner", violation)
+
+	h.elapse(second)
+	expectStoredTaskCount(1)
+
+	h.put(newDispatchedTask(2, hour))
+	expectStoredTaskCount(2)
+
+	h.elapse(20 * second) // The session outlasts the plan.
+	expectStoredTaskCount(0)
+}
+
+func TestAgentThatRestartsBeforeItNoticesAGapResumesFromItsReportedVersion(t *testing.T) {
+	h := newHarness(t)
+	task, _ := h.startJob(1, hour)
+	task.Phase, task.Dispatch = pb.Phase_PHASE_ACTIVE, &pb.Dispatch{Epoch: 1, ResetEpoch: 2}
+	h.apply(&agentpb.ScheduleUpdate{Flags: &agentpb.ScheduleFlags{NextGapAt: h.now + second}}, task)
+	schedule := h.complete(core.OperationStoreSchedule, core.Result{}).Schedule
+	h.cell.RequestCheckpoint(1, 1)
+	h.cell.Advance(h.now)
+	h.capture(core.PurposeRequested)
+
+	h = h.restart(schedule)
+
+	h.complete(core.OperationSync, core.Result{})
+	if task := h.complete(core.OperationStart, core.Result{}).Task; task.Epoch != 2 || ledger.GetResumePoint(task).GetContent().GetSequence() != 1 {
+		t.Errorf("started task = %v, expected epoch 2 and the point of sequence 1", task)
+	}
 }

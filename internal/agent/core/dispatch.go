@@ -67,13 +67,15 @@ func (c *Cell) advanceBackfill() (wakeAt int64) {
 	slices.SortStableFunc(b.candidates, compareBackfillOrder)
 	free, wakeAt := c.findSpareLoad()
 	for _, j := range b.candidates {
+		maxPower, changesAt := c.findLeaseLimit(j)
+		wakeAt = min(wakeAt, changesAt)
 		if earliestAt := j.task.Spec.EarliestStart - c.clockOffset; earliestAt > c.now {
 			wakeAt = min(wakeAt, earliestAt)
 		} else if c.hasOutlastedProfile(j) {
 			// Borrowers may overbook the whole gap. Shedding decides between them and this job.
-			free = free.subtract(c.leaseSpareLoad(j, free.add(borrowed)))
+			free = free.subtract(c.leaseSpareLoad(j, maxPower, free.add(borrowed)))
 		} else {
-			free = free.subtract(c.leaseSpareLoad(j, free))
+			free = free.subtract(c.leaseSpareLoad(j, maxPower, free))
 		}
 	}
 	return wakeAt
@@ -92,9 +94,25 @@ func (c *Cell) mayTakeLease(j *job) bool {
 	case j.phase == phaseAbsent && (j.operation != nil || !c.haveProducersSucceeded(j)), c.stored.isRestored && j.claim == nil:
 		return false
 	case j.claim != nil && j.claim.offered != nil:
-		return ledger.MayBackfill(j.claim.offered) && (j.phase != phaseAbsent || c.hasCapacityForHandoff(j))
+		return j.claim.offered.Phase == ledger.PhaseActive && (j.phase != phaseAbsent || c.hasCapacityForHandoff(j))
 	}
 	return ledger.MayBackfill(j.task)
+}
+
+// findLeaseLimit returns the most power that a lease may give the job now, and when that next changes. A job that was handed
+// off without the right to backfill, such as an overrun, keeps to the profile of its source, which its tenant's quota covers.
+func (c *Cell) findLeaseLimit(j *job) (power, changesAt int64) {
+	if j.claim == nil || j.claim.offered == nil || ledger.MayBackfill(j.claim.offered) {
+		return j.task.Spec.Power, Never
+	}
+	for _, segment := range ledger.GetProfile(j.claim.offered) {
+		if ledgerTime := c.getLedgerTime(); ledgerTime < segment.Start {
+			return 0, segment.Start - c.clockOffset
+		} else if ledgerTime < segment.End {
+			return segment.Power, segment.End - c.clockOffset
+		}
+	}
+	return 0, Never
 }
 
 // compareBackfillOrder puts the jobs that have begun first, and then follows the committed starts.
@@ -116,10 +134,10 @@ func (c *Cell) findSpareLoad() (free load, changesAt int64) {
 	return free, Never
 }
 
-// leaseSpareLoad raises the job toward its full power within free, or starts it early, and returns the load that this takes.
-func (c *Cell) leaseSpareLoad(j *job, free load) load {
+// leaseSpareLoad raises the job toward maxPower within free, or starts it early, and returns the load that this takes.
+func (c *Cell) leaseSpareLoad(j *job, maxPower int64, free load) load {
 	spec, available := j.task.Spec, free.add(j.demand)
-	power := min(spec.Power, available.power)
+	power := min(maxPower, available.power)
 	if spec.Heat > 0 {
 		power = min(power, available.heat*spec.Power/spec.Heat)
 	}

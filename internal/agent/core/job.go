@@ -207,6 +207,7 @@ func (c *Cell) advanceJob(j *job) {
 	}
 	wasSending := j.takesPoints() && j.commit.isPeriodicTransfer()
 	if j.phase != phaseAbsent && !c.isCurrent(j) {
+		c.reportFencedPoint(j)
 		c.removeInstance(j)
 	}
 	if j.phase == phaseAbsent {
@@ -368,9 +369,13 @@ func (c *Cell) startJobOperation(j *job, operation *Operation) {
 
 // countStaging counts an operation that copies a task's inputs as a reception.
 func (c *Cell) countStaging(operation *Operation, delta int) {
-	if (operation.Kind == OperationStart || operation.Kind == OperationPrepare) && len(operation.Task.Spec.Inputs) > 0 {
+	if stagesInputs(operation) {
 		c.store.receptionCount += delta
 	}
+}
+
+func stagesInputs(operation *Operation) bool {
+	return (operation.Kind == OperationStart || operation.Kind == OperationPrepare) && len(operation.Task.Spec.Inputs) > 0
 }
 
 func (c *Cell) cancelOperation(j *job) {

@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -84,6 +85,16 @@ func (j *job) findUnrecordedPoint() *ledgerpb.CheckpointReport {
 		return nil
 	}
 	return point
+}
+
+// reportFencedPoint reports the last point of an instance that is fenced during a session, unless the schedule shows that
+// as recorded. A ContactReport has the points of the instances that were fenced before the session.
+func (c *Cell) reportFencedPoint(j *job) {
+	point := j.findSavedPoint(j.epoch)
+	isUnrecorded := ledger.CompareVersions(point.GetCheckpoint().GetContent(), ledger.GetLastVersion(j.task)) > 0
+	if c.isSynchronized && isUnrecorded && !j.holdsSuccess() && !slices.Contains(c.contact.points, point) {
+		c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_Stop{Stop: &ledgerpb.StopReport{Instance: j.getInstance(), LastPoint: point}}})
+	}
 }
 
 // ListSavedPoints returns the value of Registration.Points: the last points of the instances that have

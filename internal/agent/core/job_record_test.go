@@ -1,12 +1,10 @@
 package core_test
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
-	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/driver"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -167,19 +165,19 @@ func TestEvictionReportsAVersionThatLacksItsCopies(t *testing.T) {
 	}
 }
 
-func TestSuspensionAtContactReportsTheLastPoint(t *testing.T) {
+func TestFenceDuringASessionReportsTheLastPoint(t *testing.T) {
 	h, task, _ := startGrantedJob(t)
 	h.saveLocalPoint(1)
 	task.Phase, task.Reservation, task.Eviction = pb.Phase_PHASE_STOPPING, nil, &pb.Eviction{}
-
 	h.connect(task, newObject(1, nil))
 	h.elapse(second / 2)
+	takeReport(h, (*pb.Report).GetStop)
 
-	var violation error
-	if takeReport(h, (*pb.Report).GetStop).LastPoint == nil {
-		violation = errors.New("the stop has no point, although a rejection that awaits the cell may follow it")
+	h.apply(&agentpb.ScheduleUpdate{RemovedTaskIds: []uint64{task.Id}})
+
+	if stop := takeReport(h, (*pb.Report).GetStop); stop.LastPoint.GetCheckpoint().GetContent().GetSequence() != 1 {
+		t.Errorf("stop = %v, expected the point of sequence 1", stop)
 	}
-	require.ExpectedFailure(t, "stop-overtakes-point", violation)
 }
 
 func TestPointOfADeletedObjectIsNotReported(t *testing.T) {

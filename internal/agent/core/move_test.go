@@ -264,5 +264,5 @@ func TestPrecopyThatAGapInterruptsBlocksNoLocalPoint(t *testing.T) {
 		}
 		h.elapse(second)
 	}
-	require.ExpectedFailure(t, "interrupted-move-blocks-saves", violation)
+	require.NoError(t, violation)
 }

@@ -8,12 +8,16 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-// storedSchedule keeps the schedule on the cell's disk for as long as it cannot change: from the end of a session to the next
-// full schedule. A process that finds it resumes the dispatched jobs, each under the epoch that is granted for a reset.
+// gapStorageMargin, in milliseconds, exceeds both the silence that fences a cell in contact and the time in which a session notices a gap.
+const gapStorageMargin = 10_000
+
+// storedSchedule keeps the schedule on the cell's disk while the next process may be unable to get it from the servers: around the
+// start of a planned gap, and from the end of a session to the next full schedule. A process that finds it resumes the dispatched jobs, each
+// under the epoch that is granted for a reset.
 type storedSchedule struct {
 	// isRestored is set while the cell follows the schedule of an earlier process.
 	isRestored bool
-	// mayExist is set if the disk may have a schedule, and isCurrent if it needs no change before the next session.
+	// mayExist is set if the disk may have a schedule, and isCurrent if the last write has the cell's present records and inputs.
 	mayExist, isCurrent bool
 	// operation is the write in progress, or nil.
 	operation *Operation
@@ -23,24 +27,37 @@ type storedSchedule struct {
 // HasStoredSchedule reports whether the next process may find a schedule.
 func (c *Cell) HasStoredSchedule() bool { return c.stored.mayExist }
 
+// needsStoredSchedule reports whether the disk should have the schedule now, and when the passage of time next changes that.
+func (c *Cell) needsStoredSchedule() (isNeeded bool, changesAt int64) {
+	gapAt := c.flags.GetNextGapAt() - c.clockOffset
+	switch {
+	case !c.isSynchronized || c.flags.GetNextGapAt() == 0 || c.now >= gapAt+gapStorageMargin:
+		return !c.isSynchronized, Never
+	case c.now < gapAt-gapStorageMargin:
+		return false, gapAt - gapStorageMargin
+	}
+	return true, gapAt + gapStorageMargin
+}
+
 // storeSchedule begins to write or to delete the schedule if that is due, and returns when it must be called again.
 func (c *Cell) storeSchedule() (wakeAt int64) {
 	s := &c.stored
-	if s.operation != nil || s.isCurrent || !c.hasSchedule || c.isSynchronized && !s.mayExist {
-		return Never
+	isNeeded, changesAt := c.needsStoredSchedule()
+	if s.isCurrent = s.isCurrent && isNeeded; s.operation != nil || s.isCurrent || !c.hasSchedule || !isNeeded && !s.mayExist {
+		return changesAt
 	}
 	if c.now < s.retry.retryAt {
 		return s.retry.retryAt
 	}
 	var schedule *agentpb.ScheduleUpdate
-	if !c.isSynchronized {
+	if isNeeded {
 		schedule, s.isCurrent = c.exportSchedule(), true
 	}
 	if schedule != nil || s.mayExist {
 		s.mayExist, s.operation = true, &Operation{Kind: OperationStoreSchedule, Schedule: schedule, LedgerTime: c.getLedgerTime()}
 		c.startOperation(s.operation)
 	}
-	return Never
+	return changesAt
 }
 
 func (c *Cell) completeScheduleWrite(result Result) {

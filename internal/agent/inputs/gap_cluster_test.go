@@ -166,3 +166,42 @@ func TestStagesFollowEachOtherOutOfContact(t *testing.T) {
 		t.Errorf("epoch = %d, expected that of the dispatch", task.Epoch)
 	}
 }
+
+func TestStageThatBeganOnBoardResumesAfterAResetInTheNextGap(t *testing.T) {
+	c := startGapCluster(t)
+	first := newSpec("touch started; until [ -e proceed ]; do sleep 0.1; done; cp /umbra/inputs/scene text", "scene")
+	first.Duration, first.OutputPaths, first.Cells = durationpb.New(15*time.Minute), []string{"text"}, []string{gapSourceCell}
+	stage := newSpec(`if [ -e saved ]; then cat /umbra/inputs/first/text; touch finished; exit; fi
+		touch saved; umbra job checkpoint --local; touch waiting; sleep 600`)
+	stage.Inputs, stage.CheckpointMode = []*umbrav1.Input{{Task: "first"}}, umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT
+	first.Group, stage.Group = "pipeline", "pipeline"
+	require.Value(c.Tenant.Submit(t.Context(), "first", first))
+	require.Value(c.Tenant.Submit(t.Context(), "job", stage))
+	stateDirectory := filepath.Dir(c.waitForFile(t, gapSourceCell, "jobs/*/state/started"))
+	c.announceGap(t)
+	var dispatch *umbrav1.Dispatch
+	readDispatch := func() *umbrav1.Dispatch {
+		dispatch = require.Value(c.Tenant.Tasks.GetTask(t.Context(), &umbrav1.GetTaskRequest{RequestId: "job"})).Task.Dispatch
+		return dispatch
+	}
+	// A cell receives records in order, so it has that of the stage once it has run a later task.
+	enterGap := func(barrierID string) {
+		barrier := newSpec("cat /umbra/inputs/scene", "scene")
+		barrier.Cells = []string{gapSourceCell}
+		c.runTask(t, barrierID, barrier, "pixels\n")
+		c.setLinksDown(t, true)
+		c.waitForFile(t, gapSourceCell, "schedule-v1")
+	}
+	require.WaitUntil(t, "the stage is dispatched", func() bool { return readDispatch().GetAwaitsDependencies() })
+	enterGap("barrier-1")
+	require.NoError(t, os.WriteFile(filepath.Join(stateDirectory, "proceed"), nil, 0o600))
+	c.waitForFile(t, gapSourceCell, "jobs/*/state/waiting")
+	c.setLinksDown(t, false)
+	require.WaitUntil(t, "the stage has its grants", func() bool { return readDispatch().GetResetEpoch() != 0 })
+	enterGap("barrier-2")
+
+	c.FindProcess(gapSourceCell).Kill()
+	require.NoError(t, c.FindProcess(gapSourceCell).Start(t.Context()))
+
+	c.finishOnBoard(t, gapSourceCell, dispatch.ResetEpoch)
+}

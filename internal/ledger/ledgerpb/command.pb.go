@@ -62,6 +62,8 @@ const (
 	Refusal_REFUSAL_WRONG_PUBLISHER Refusal = 51
 	// A dependency is not a task of the same group.
 	Refusal_REFUSAL_UNKNOWN_DEPENDENCY Refusal = 80
+	// The registration may be a delayed one of a dead process. A live process repeats it.
+	Refusal_REFUSAL_UNCONFIRMED_AGENT Refusal = 81
 )
 
 // Enum value maps for Refusal.
@@ -85,6 +87,7 @@ var (
 		50: "REFUSAL_PIN_EXPIRED",
 		51: "REFUSAL_WRONG_PUBLISHER",
 		80: "REFUSAL_UNKNOWN_DEPENDENCY",
+		81: "REFUSAL_UNCONFIRMED_AGENT",
 	}
 	Refusal_value = map[string]int32{
 		"REFUSAL_NONE":                0,
@@ -105,6 +108,7 @@ var (
 		"REFUSAL_PIN_EXPIRED":         50,
 		"REFUSAL_WRONG_PUBLISHER":     51,
 		"REFUSAL_UNKNOWN_DEPENDENCY":  80,
+		"REFUSAL_UNCONFIRMED_AGENT":   81,
 	}
 )
 
@@ -1989,7 +1993,7 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\x04task\x18\x03 \x01(\v2\x12.umbra.ledger.TaskR\x04task\x12,\n" +
 	"\x06object\x18\x04 \x01(\v2\x14.umbra.ledger.ObjectR\x06object\x12\x1a\n" +
 	"\brepeated\x18\x05 \x01(\bR\brepeated\x12\"\n" +
-	"\rhas_new_cells\x18\x14 \x01(\bR\vhasNewCells*\xe1\x03\n" +
+	"\rhas_new_cells\x18\x14 \x01(\bR\vhasNewCells*\x80\x04\n" +
 	"\aRefusal\x12\x10\n" +
 	"\fREFUSAL_NONE\x10\x00\x12\x15\n" +
 	"\x11REFUSAL_NOT_FOUND\x10\x01\x12\x1a\n" +
@@ -2009,7 +2013,8 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\x17REFUSAL_UNKNOWN_COMMAND\x10\x0e\x12\x17\n" +
 	"\x13REFUSAL_PIN_EXPIRED\x102\x12\x1b\n" +
 	"\x17REFUSAL_WRONG_PUBLISHER\x103\x12\x1e\n" +
-	"\x1aREFUSAL_UNKNOWN_DEPENDENCY\x10PB:Z8github.com/kobalt-orbital/umbra/internal/ledger/ledgerpbb\x06proto3"
+	"\x1aREFUSAL_UNKNOWN_DEPENDENCY\x10P\x12\x1d\n" +
+	"\x19REFUSAL_UNCONFIRMED_AGENT\x10QB:Z8github.com/kobalt-orbital/umbra/internal/ledger/ledgerpbb\x06proto3"
 
 var (
 	file_ledger_ledgerpb_command_proto_rawDescOnce sync.Once

@@ -824,6 +824,7 @@ type ClaimReport struct {
 	IsLost bool `protobuf:"varint,4,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
 	// The last recovery point of the granted epoch, or nil.
 	LastPoint     *CheckpointReport `protobuf:"bytes,5,opt,name=last_point,json=lastPoint,proto3" json:"last_point,omitempty"`
+	HasSucceeded  bool              `protobuf:"varint,6,opt,name=has_succeeded,json=hasSucceeded,proto3" json:"has_succeeded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -891,6 +892,13 @@ func (x *ClaimReport) GetLastPoint() *CheckpointReport {
 		return x.LastPoint
 	}
 	return nil
+}
+
+func (x *ClaimReport) GetHasSucceeded() bool {
+	if x != nil {
+		return x.HasSucceeded
+	}
+	return false
 }
 
 // HandoffOffer passes from the cell of a dispatched task to its partner, once that cell has durably released the job, or the job has succeeded.
@@ -2947,14 +2955,15 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12A\n" +
 	"\fresume_point\x18\x03 \x01(\v2\x1e.umbra.ledger.CheckpointReportR\vresumePoint\x12\x1d\n" +
 	"\n" +
-	"has_result\x18\x04 \x01(\bR\thasResult\"\xd1\x01\n" +
+	"has_result\x18\x04 \x01(\bR\thasResult\"\xf6\x01\n" +
 	"\vClaimReport\x12)\n" +
 	"\x05claim\x18\x01 \x01(\v2\x13.umbra.ledger.ClaimR\x05claim\x12\x1b\n" +
 	"\twork_done\x18\x02 \x01(\x03R\bworkDone\x12\"\n" +
 	"\rhas_job_ended\x18\x03 \x01(\bR\vhasJobEnded\x12\x17\n" +
 	"\ais_lost\x18\x04 \x01(\bR\x06isLost\x12=\n" +
 	"\n" +
-	"last_point\x18\x05 \x01(\v2\x1e.umbra.ledger.CheckpointReportR\tlastPoint\"\xa7\x01\n" +
+	"last_point\x18\x05 \x01(\v2\x1e.umbra.ledger.CheckpointReportR\tlastPoint\x12#\n" +
+	"\rhas_succeeded\x18\x06 \x01(\bR\fhasSucceeded\"\xa7\x01\n" +
 	"\fHandoffOffer\x12&\n" +
 	"\x04task\x18\x01 \x01(\v2\x12.umbra.ledger.TaskR\x04task\x12A\n" +
 	"\fresume_point\x18\x02 \x01(\v2\x1e.umbra.ledger.CheckpointReportR\vresumePoint\x12,\n" +

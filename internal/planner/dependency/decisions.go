@@ -37,6 +37,8 @@ func (g *Graph) ResolveDependencies(now int64, task *ledgerpb.Task, finished map
 			failedIDs, omittedIDs = append(failedIDs, requestID), append(omittedIDs, requestID)
 		case !ledger.IsFinished(dependency):
 			blockerIDs = append(blockerIDs, dependency.Id)
+		default: // No edge will show that this dependency has run.
+			task.PipelineState = ledgerpb.PipelineState_PIPELINE_STATE_BEGUN
 		}
 		dependencies[requestID] = dependency
 	}

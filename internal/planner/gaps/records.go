@@ -45,9 +45,13 @@ func EditDispatch(task *ledgerpb.Task) *ledgerpb.Dispatch {
 	return task.Dispatch
 }
 
-// RecordStart notes in task, a new record, that its job has run for runTime by end. Backfill may have started it before its reservation.
+// RecordStart notes in task, a new record, that its job has run for runTime by end. Backfill may have started it
+// before its reservation, and a cell that has missed the recall of a first start has run it all the same.
 func RecordStart(task *ledgerpb.Task, end, runTime int64) {
 	dispatch, start := ledger.GetDispatch(task), max(task.SubmittedAt, task.Spec.EarliestStart, end-runTime)
+	if task.StartedAt == 0 {
+		task.StartedAt = start
+	}
 	if start >= dispatch.GetStart() {
 		return
 	}

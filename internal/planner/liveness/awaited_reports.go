@@ -53,8 +53,22 @@ func (m *Monitor) RecordContactReport(cell *ledger.Cell) {
 	m.livenessQueue.Push(cell.Name)
 }
 
-// AwaitPartner records that the dispatched instance of old has ended on its cell, which stays unreachable until the dispatch is resolved.
-func (m *Monitor) AwaitPartner(now int64, old *ledgerpb.Task) {
+// FindWaitingClaim returns the report with which the task's own cell awaits its partner, or nil.
+func (m *Monitor) FindWaitingClaim(now int64, task *ledgerpb.Task) *ledgerpb.ClaimReport {
+	report := m.cellLinks[task.Cell].waitingClaims[task.Id]
+	if !isUnresolved(task) || !m.HasReported(now, task.Cell) || report.GetClaim().GetDispatched().GetEpoch() != task.Epoch {
+		return nil
+	}
+	return report
+}
+
+// AwaitPartner records that the dispatched instance of old has ended on its cell, as report shows. That cell stays unreachable until the dispatch is resolved.
+func (m *Monitor) AwaitPartner(now int64, old *ledgerpb.Task, report *ledgerpb.ClaimReport) {
+	link := m.cellLinks[old.Cell]
+	if link.waitingClaims == nil {
+		link.waitingClaims = map[uint64]*ledgerpb.ClaimReport{}
+	}
+	link.waitingClaims[old.Id], m.cellLinks[old.Cell] = report, link
 	if isUnresolved(old) {
 		return
 	}

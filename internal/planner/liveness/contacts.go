@@ -38,14 +38,14 @@ func (s *platformSilence) extend(elapsed int64, isInGap bool) {
 // isPlanned reports whether the plan explains the silence.
 func (s *platformSilence) isPlanned() bool { return s.isInGap && s.missedCount == 0 }
 
-// isOutOfContact reports whether the cell is in a planned gap that no heartbeat has contradicted.
+// isOutOfContact reports whether the cell is in a planned gap that no heartbeat has contradicted. An election contradicts nothing.
 // A gap that is shorter than the cell's timeout only delays its messages.
 func (m *Monitor) isOutOfContact(now int64, cell *ledger.Cell) bool {
 	if m.state.IsInPlannedContact(cell.Record.Platform, now) {
 		return false
 	}
 	start, end, _ := m.state.GetNextGap(cell.Record.Platform, now)
-	return end >= start+m.getUnreachableTimeout(cell) && now-m.getHeartbeatAge(now, cell) < start+transitTime+m.cellLinks[cell.Name].allowance
+	return end >= start+m.getUnreachableTimeout(cell) && m.heartbeats[cell.Name] < start+transitTime+m.cellLinks[cell.Name].allowance
 }
 
 // IsEnteringGap reports whether a schedule that is sent to the cell now would arrive in a planned gap that no heartbeat has contradicted.

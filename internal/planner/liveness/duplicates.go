@@ -18,6 +18,8 @@ const (
 	minOverlap = 1_000
 	// duplicateTimeout without a registration means that a refused process has stopped.
 	duplicateTimeout = 12_000
+	// confirmationDelay separates the two registrations that show a process to be alive. An agent repeats one after 500 ms.
+	confirmationDelay = 400
 )
 
 // maxReplacedBootIDs bounds Cell.replaced_boot_ids, and so the copies of one disk that cannot displace each other.
@@ -26,12 +28,19 @@ const maxReplacedBootIDs = 4
 // refusalSpan is the first and the last time at which a second process was refused a cell.
 type refusalSpan struct{ firstAt, lastAt int64 }
 
+// unconfirmedAgent is the first registration of a process that is older than the agent of its cell.
+type unconfirmedAgent struct {
+	bootID       uint64
+	registeredAt int64
+}
+
 // duplicateAgents follows the cells for which two processes have credentials.
 type duplicateAgents struct {
 	// reportedCells holds the cells whose record has a DuplicateAgent.
 	reportedCells btree.Set[string]
-	// refusals is local to one term of leadership.
-	refusals map[string]refusalSpan
+	// refusals and unconfirmed are local to one term of leadership.
+	refusals    map[string]refusalSpan
+	unconfirmed map[string]unconfirmedAgent
 }
 
 // observeCell observes the record of the named cell, which is nil after a deletion.
@@ -62,6 +71,21 @@ func (m *Monitor) isDuplicateAgent(now int64, cell *ledger.Cell, agent *ledgerpb
 		record.Liveness == ledgerpb.Liveness_LIVENESS_UNREACHABLE && m.reconnection.isActive && !m.reconnection.hasStalled
 }
 
+// confirmAgent reports whether agent, which is no duplicate, is known to be alive. A process that is older than the cell's agent may have died
+// before its registration arrived, so it must repeat that. A live one is older if its clock was set back, or if it returns after a replacement.
+func (m *Monitor) confirmAgent(now int64, cell *ledger.Cell, agent *ledgerpb.Agent) bool {
+	first, exists := m.duplicates.unconfirmed[cell.Name]
+	if agent.GetBootId() >= cell.Record.Agent.GetBootId() {
+		delete(m.duplicates.unconfirmed, cell.Name)
+		return true
+	}
+	if !exists || first.bootID != agent.GetBootId() {
+		m.duplicates.unconfirmed[cell.Name] = unconfirmedAgent{agent.GetBootId(), now}
+		return false
+	}
+	return now >= first.registeredAt+confirmationDelay
+}
+
 // refuseDuplicate refuses agent, and raises the alarm once both processes have proved to run.
 func (m *Monitor) refuseDuplicate(now int64, cell *ledger.Cell, agent *ledgerpb.Agent) *ledgerpb.Result {
 	span, exists := m.duplicates.refusals[cell.Name]
@@ -86,6 +110,7 @@ func (m *Monitor) recordReplacement(record *ledgerpb.Cell, previous *ledgerpb.Ag
 	kept := record.ReplacedBootIds[max(0, len(record.ReplacedBootIds)-maxReplacedBootIDs+1):]
 	record.ReplacedBootIds, record.DuplicateAgent = append(slices.Clone(kept), previous.BootId), nil
 	delete(m.duplicates.refusals, record.Name)
+	delete(m.duplicates.unconfirmed, record.Name)
 }
 
 // checkDuplicate ends the cell's alarm once the refused process has stopped.

@@ -134,7 +134,7 @@ func (m *Monitor) MayReturnWork(now int64, task *ledgerpb.Task, cellName string)
 }
 
 // AwaitsFencedCell reports whether the waiting task must not start on cell yet, since that would discard what a cell of its fenced
-// instance is about to report. That cell is registering, or is on the platform of cell, which is just returning, or is lost since a gap.
+// instance is about to report. That cell is registering or resuming its session, or is on the platform of cell, which is just returning, or is lost since a gap.
 func (m *Monitor) AwaitsFencedCell(now int64, task *ledgerpb.Task, cell *ledger.Cell) bool {
 	fenced := ledger.GetFencedInstance(task)
 	if fenced == nil {
@@ -149,11 +149,20 @@ func (m *Monitor) AwaitsFencedCell(now int64, task *ledgerpb.Task, cell *ledger.
 			return true
 		}
 		isReturning := m.isResponsive(now, holder) && !m.HasReported(now, name) || holder.Record.Platform == cell.Record.Platform && m.isLinkSuspected(now, holder)
-		if isReturning && m.mayReturnResult(now, task, ledger.ViewFenceFrom(fenced, name)) && now+m.getCellTimeout() < lifecycle.ComputeExpiry(task) {
+		mayReport := isReturning && m.mayReturnResult(now, task, ledger.ViewFenceFrom(fenced, name)) || m.isResumingSession(now, holder, fenced)
+		if mayReport && now+m.getCellTimeout() < lifecycle.ComputeExpiry(task) {
 			return true
 		}
 	}
 	return false
+}
+
+// isResumingSession reports whether the session of cell has outlasted a silence in which its instance was fenced, and has only just
+// resumed. No ContactReport follows, and heartbeats precede the cell's answer to the fence.
+func (m *Monitor) isResumingSession(now int64, cell *ledger.Cell, fenced *ledgerpb.FencedInstance) bool {
+	link := m.cellLinks[cell.Name]
+	isRecent := cell.Record.Liveness == ledgerpb.Liveness_LIVENESS_UNREACHABLE || fenced.StoppedAt < link.connectedAt && now < link.connectedAt+exitReportDelay
+	return isRecent && link.registeredAt < fenced.StoppedAt && m.isResponsive(now, cell)
 }
 
 // isGone reports whether the cell is lost, and an operator has taken it out of service.

@@ -126,6 +126,11 @@ func (m *Monitor) commitLiveness(now int64, cell *ledger.Cell, liveness ledgerpb
 	record.Liveness, record.NextContactAt = liveness, m.findNextContact(now, cell)
 	transaction := m.committer.NewTransaction(now)
 	transaction.Cells = []*ledgerpb.Cell{record}
+	if liveness == ledgerpb.Liveness_LIVENESS_CONNECTED {
+		link := m.cellLinks[cell.Name]
+		link.connectedAt = now
+		m.cellLinks[cell.Name] = link
+	}
 	if liveness == ledgerpb.Liveness_LIVENESS_LOST {
 		for task := range cell.Tasks() {
 			if lifecycle.KeepsWindow(record, task) {

@@ -34,12 +34,14 @@ type cellLink struct {
 	awaitsSchedule bool
 	// awaitsContactReport is set from a registration that announces that report until its arrival.
 	awaitsContactReport bool
-	// registeredAt is the time of the last registration.
-	registeredAt int64
+	// registeredAt is the time of the last registration, and connectedAt that at which heartbeats last connected the cell.
+	registeredAt, connectedAt int64
 	// acknowledgedAt is the last heartbeat before awaitsSchedule was set.
 	acknowledgedAt int64
 	// vouchedAt is the time of the last response after which a neighbor vouched for the cell, or 0.
 	vouchedAt int64
+	// waitingClaims holds, by task id, the claims since the last registration that have had to wait for a partner.
+	waitingClaims map[uint64]*ledgerpb.ClaimReport
 }
 
 // RecordLinkStatus is RecordHeartbeat with what the heartbeat shows about the cell's link.

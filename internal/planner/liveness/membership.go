@@ -60,8 +60,12 @@ func (m *Monitor) connectCell(now int64, registration *ledgerpb.Registration) *l
 	if cell != nil && m.isDuplicateAgent(now, cell, registration.Agent) {
 		return m.refuseDuplicate(now, cell, registration.Agent)
 	}
+	if cell != nil && !m.confirmAgent(now, cell, registration.Agent) {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_UNCONFIRMED_AGENT, "boot_id=%d precedes boot_id=%d of cell %q, so its process must register again",
+			registration.Agent.GetBootId(), cell.Record.Agent.BootId, cell.Name)
+	}
 	link := m.getCellLink(record.Name, registration.AwaitsSchedule)
-	link.awaitsContactReport, link.registeredAt = registration.AnnouncesContactReport, now
+	link.awaitsContactReport, link.registeredAt, link.waitingClaims = registration.AnnouncesContactReport, now, nil
 	m.cellLinks[record.Name], m.heartbeats[record.Name] = link, now
 	previous, agent := record.Agent, registration.Agent
 	if previous != nil && agent != nil { // Only reports change these.

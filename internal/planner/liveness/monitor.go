@@ -56,7 +56,7 @@ func NewMonitor(state *ledger.State, committer *commit.Committer, placer lifecyc
 	return &Monitor{
 		state: state, committer: committer, placer: placer, replicas: replicas, silences: map[string]platformSilence{}, contacts: map[string]*contactHistory{},
 		health:     cellHealth{series: map[seriesKey]failureSeries{}, disconnectedTimes: map[string]int64{}},
-		duplicates: duplicateAgents{refusals: map[string]refusalSpan{}},
+		duplicates: duplicateAgents{refusals: map[string]refusalSpan{}, unconfirmed: map[string]unconfirmedAgent{}},
 		links:      map[string]groundLink{}, heartbeats: map[string]int64{}, cellLinks: map[string]cellLink{}, recoveries: map[string][]recovery{},
 	}
 }
@@ -88,6 +88,7 @@ func (m *Monitor) BecomeLeader(now int64) {
 	clear(m.contacts)
 	clear(m.health.series)
 	clear(m.duplicates.refusals)
+	clear(m.duplicates.unconfirmed)
 	clear(m.recoveries)
 	m.leaderSince, m.lastScan, m.laggedAt = now, now, 0
 	m.reconnection, m.isMajorityUnreachable = massReconnection{}, false

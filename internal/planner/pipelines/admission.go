@@ -26,7 +26,7 @@ func (m *Manager) Tick(now int64) {
 
 // reviewPipeline admits or rejects the pipeline of the task with the given id, and schedules its next review.
 func (m *Manager) reviewPipeline(now int64, id uint64) {
-	pipeline := m.outlinePipeline(id)
+	pipeline := m.outlinePipeline(now, id)
 	var members []*stage
 	if !pipeline.hasBegun && !pipeline.isTruncated {
 		members = slices.Collect(m.listEntries(pipeline))

@@ -34,6 +34,8 @@ type Fleet interface {
 	ComputeWeightedShare(tenant string, work int64) int64
 	// EstimateStageOverhead returns how much longer than its job the task is expected to take, from its decision to that of its consumers.
 	EstimateStageOverhead(task *ledgerpb.Task) int64
+	// FindFirstContact returns when a platform that spec allows can next be given a task.
+	FindFirstContact(now int64, spec *ledgerpb.Spec) int64
 	// IsContended reports whether more than a few tasks wait for capacity.
 	IsContended() bool
 	// IdentifyQueue returns the queue of task, which is pending and not blocked.

@@ -54,7 +54,7 @@ func (o *outline) findFirstWaiter() *ledgerpb.Task {
 }
 
 // outlinePipeline returns the pipeline of the live task with the given id.
-func (m *Manager) outlinePipeline(id uint64) *outline {
+func (m *Manager) outlinePipeline(now int64, id uint64) *outline {
 	pipeline := &outline{tasks: []*ledgerpb.Task{m.state.Task(id)}}
 	isVisited, edgeCount := map[uint64]bool{id: true}, 0
 	visit := func(id uint64) bool {
@@ -85,7 +85,7 @@ func (m *Manager) outlinePipeline(id uint64) *outline {
 	}
 	for index := 0; index < len(pipeline.tasks) && !pipeline.isTruncated; index++ {
 		task := pipeline.tasks[index]
-		pipeline.hasBegun = pipeline.hasBegun || hasBegun(task)
+		pipeline.hasBegun = pipeline.hasBegun || hasBegun(task) || task.PipelineState == ledgerpb.PipelineState_PIPELINE_STATE_BEGUN
 		slices.Values(task.Spec.Pipeline.BlockerIds)(visit)
 		if !pipeline.isTruncated {
 			m.graph.ListConsumers(task.Id)(visit)
@@ -94,7 +94,7 @@ func (m *Manager) outlinePipeline(id uint64) *outline {
 	if pipeline.isTruncated {
 		return pipeline
 	}
-	pipeline.measure(m.graph, m.fleet)
+	pipeline.measure(now, m.graph, m.fleet)
 	for entry := range m.listEntries(pipeline) {
 		pipeline.initialWork = max(pipeline.initialWork, pipeline.work, entry.initialWork)
 	}
@@ -112,7 +112,7 @@ func (o *outline) isRejectable() bool {
 }
 
 // measure sorts the tasks by id, so that producers precede their consumers, and derives the other fields from them.
-func (o *outline) measure(graph Graph, fleet Fleet) {
+func (o *outline) measure(now int64, graph Graph, fleet Fleet) {
 	slices.SortFunc(o.tasks, func(a, b *ledgerpb.Task) int { return cmp.Compare(a.Id, b.Id) })
 	o.earliestEnd = timeline.Forever
 	for _, task := range o.tasks {
@@ -132,6 +132,12 @@ func (o *outline) measure(graph Graph, fleet Fleet) {
 	finishTimes, end := make(map[uint64]int64, len(o.tasks)), int64(0)
 	for _, task := range o.tasks {
 		start := max(o.completedAt, task.Spec.EarliestStart)
+		if !hasRun(task) && !ledger.IsBlocked(task) {
+			// The wait for a planned contact is no wait for capacity.
+			if contactAt := fleet.FindFirstContact(now, task.Spec); now < contactAt && contactAt < task.Spec.Deadline {
+				start = max(start, contactAt)
+			}
+		}
 		for _, id := range task.Spec.Pipeline.BlockerIds {
 			start = max(start, finishTimes[id])
 		}

@@ -16,6 +16,7 @@ type FlagTracker struct {
 	moveCounts    map[string]int
 	// silentCells holds each platform's unreachable cells. Flags share its slices, so those never change.
 	silentCells map[string][]*agentpb.CellAddress
+	gaps        gapTracker
 }
 
 // NewFlagTracker returns the tracker of an empty ledger.
@@ -25,11 +26,12 @@ func NewFlagTracker() *FlagTracker {
 
 // MakeFlags returns the flags of the platform's cells.
 func (t *FlagTracker) MakeFlags(platform string) *agentpb.ScheduleFlags {
-	return &agentpb.ScheduleFlags{PlatformEvacuating: t.moveCounts[platform] > 0, SilentCells: t.silentCells[platform]}
+	return &agentpb.ScheduleFlags{PlatformEvacuating: t.moveCounts[platform] > 0, SilentCells: t.silentCells[platform], NextGapAt: t.gaps.getNextStart(platform)}
 }
 
 // Observe calls notify for each platform whose flags change.
 func (t *FlagTracker) Observe(change *ledger.Change, notify func(platform string)) {
+	t.gaps.observeChange(change, notify)
 	for _, cell := range change.Transaction.Cells {
 		t.observeLiveness(cell, notify)
 		t.cellPlatforms[cell.Name] = cell.Platform
