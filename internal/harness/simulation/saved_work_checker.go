@@ -106,7 +106,7 @@ func (w *savedWork) isEndedBy(end *instanceEnd) bool {
 	return end.task.Epoch > w.dispatchedEpoch && end.task.Epoch != w.epoch
 }
 
-// recordInstanceEnd notes task, which follows old, if it is an instanceEnd. The instance with which a partner delivers a result runs no job.
+// recordInstanceEnd notes task, which follows old, if it is an instanceEnd. An instance that is adopted after its exit runs no job, so what follows it is judged.
 func (l *ledgerChecker) recordInstanceEnd(old, task *ledgerpb.Task) {
 	s := &l.savedWork
 	if s.instanceEnds == nil {
@@ -116,7 +116,8 @@ func (l *ledgerChecker) recordInstanceEnd(old, task *ledgerpb.Task) {
 		s.fences[task.Id] = fence{l.time, maps.Clone(l.cells), ledger.IsBlocked(old)}
 	}
 	isNewInstance := ledger.IsStarted(task) && (!ledger.IsStarted(old) || task.Epoch != old.Epoch)
-	runsJob := isNewInstance && !isCollecting(task) && (!isHandoff(old, task) || !ledger.HasJobExited(task))
+	isAdopted := task.Epoch == ledger.GetGrantedEpoch(old, task.Cell)
+	runsJob := isNewInstance && !isCollecting(task) && (!isAdopted || !ledger.HasJobExited(task))
 	dropsPoint := ledger.CompareVersions(ledger.GetResumePoint(task).GetContent(), ledger.GetResumePoint(old).GetContent()) < 0
 	if isLive(old) && (runsJob || dropsPoint || !isLive(task)) {
 		s.instanceEnds[task.Id] = append(s.instanceEnds[task.Id], &instanceEnd{
