@@ -795,6 +795,19 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A refused fetch took 13 s | [bug-refused-fetch-waits](bug-refused-fetch-waits.md) |
 | The leader crashed on a stage that an evacuation had just recalled | [bug-evacuation-of-recalled-stage](bug-evacuation-of-recalled-stage.md) |
 | A stage was postponed past the time at which its consumers needed it | [bug-stage-ignores-needed-by](bug-stage-ignores-needed-by.md) |
+| A move that a gap interrupted stopped its job until contact | [bug-interrupted-move-blocks-saves](bug-interrupted-move-blocks-saves.md) |
+| A partner never started a job that had outlasted its duration | [bug-overrun-never-starts-on-partner](bug-overrun-never-starts-on-partner.md) |
+| A stage that began on board could not resume in a later gap | [bug-stage-cannot-resume-in-next-gap](bug-stage-cannot-resume-in-next-gap.md) |
+| A cell lacked the address of its partner in a gap | [bug-failed-dial-forgets-partner](bug-failed-dial-forgets-partner.md) |
+| A cell that was reset as a gap began started nothing until contact | [bug-early-reset-idles-cell](bug-early-reset-idles-cell.md) |
+| A new leader started jobs on cells in a planned gap | [bug-new-leader-starts-jobs-in-gap](bug-new-leader-starts-jobs-in-gap.md) |
+| A dispatched task started during a pause of admission | [bug-pause-starts-dispatched-task](bug-pause-starts-dispatched-task.md) |
+| The drain for a maintenance began in a gap | [bug-maintenance-in-gap-is-not-drained](bug-maintenance-in-gap-is-not-drained.md) |
+| Pipelines that fit after a gap were rejected during it | [bug-gap-rejects-fitting-pipelines](bug-gap-rejects-fitting-pipelines.md) |
+| A pipeline was rejected whole although a stage of it had succeeded | [bug-begun-pipeline-is-rejected](bug-begun-pipeline-is-rejected.md) |
+| The late registration of a dead agent restarted the jobs of its successor | [bug-late-registration-restarts-jobs](bug-late-registration-restarts-jobs.md) |
+| A fence overtook the last point of a stopped job | [bug-stop-overtakes-point](bug-stop-overtakes-point.md) |
+| A result that was collected after a recall had no start and no cell | [bug-collected-result-lacks-start](bug-collected-result-lacks-start.md) |
 | A stage avoided the only free cell | [bug-stage-avoids-only-free-cell](bug-stage-avoids-only-free-cell.md) |
 | A shifted window repeated its decision's version | [bug-shifted-window-repeats-version](bug-shifted-window-repeats-version.md) |
 | Sweeps of the workloads with a restore | [restore-sweeps](restore-sweeps.md) |
@@ -811,3 +824,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A device's drain left an accepted task without any power | [bug-device-drain-starves-successor](bug-device-drain-starves-successor.md) |
 | In process mode a job could open only half of its files | [bug-engine-halves-descriptors](bug-engine-halves-descriptors.md) |
 | Leads and open issues of cells | [leads-cells](leads-cells.md) |
+| Sweeps after the fixes of gaps | [sweeps-of-gaps](sweeps-of-gaps.md) |
+| A stage stopped waiting for its result although it could not run again | [bug-restore-rejects-finished-stage](bug-restore-rejects-finished-stage.md) |

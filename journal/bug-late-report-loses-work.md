@@ -53,17 +53,19 @@ In the evaluator, with the fixes of the first 16 rows, 16 `contacts` scenarios w
 
 **On real processes,** a cell was drained 0.4 s after its link had dropped, 1.5 s before its planned gap. Its job used to run again on another cell, and now succeeds under epoch 1 (one run each). The other causes were shown only in the simulation and in unit tests.
 
+**Two branches.** In fleet seed 87001676 and pipeline seed 7700386, a source handed a job off, was rolled back, and finished it. Its claim waited for the partner, whose claim was then adopted.
+The leader now keeps a waiting claim, and decides it first if it has the only success, or more saved work than the partner's failure (`supersedesHandoff`). It must continue the task's last version, or both branches would be lost.
+`TestResultOfARolledBackCellPrecedesAJobOnItsPartner` and the two tests beside it show that. The checker of saved work took the adoption of an instance that had exited on its own cell for a new run.
+It now judges what follows that instance, as it did for a partner's.
+
 **Open,** as `late-report-loses-work`. Both need two instances of one cell, and cost a second run.
 
-- Fleet 87001676 and pipelines 7700386. A source hands a job off, is rolled back, and finishes it. The partner's claim is adopted, because the ledger does not record that the source's waiting claim has a result.
-  Adopting that result at once would instead void the partner's. The fix needs that record, or a holder of the other branch; neither was tried.
+- The same, if the partner reports first. Its claim would have to wait for the source, which is usually dead, so every handoff would lose 8 s of power at contact, or a whole short contact.
+  Taking the source's result after the adoption does not work either: the adoption records the point of the handoff, which that result does not continue.
 - Fleet 87001292. A second process takes a cell's identity in a gap, and its job restarts. The first process then offers its result to the partner, which had reported nothing.
+  The ledger would have to take the result of an epoch after a later one has started, which P3 forbids. Delaying the restart has no bound, since nothing shows that the first process still runs.
 
-**Open,** as `stop-overtakes-point`. Both lose a point, and no result.
-
-- Eviction 88002038. A stopping task is fenced in a gap. A heartbeat of the old session ends its wait, 30 ms before the answer with the point.
-- Fleet 88002589. The answer to a suspension has no point. The task then collects instead of being rejected, which ends the instance, and an update gives it time to resume.
-  Adding the point is not enough: the planner would take the later acknowledgement of that version for a repetition.
+Two seeds lost a point to [a stop](bug-stop-overtakes-point.md).
 
 **Not fixed.** In gap seed 85000500, a rolled-back cell ran a job again from nothing, beside an acknowledged checkpoint without outputs. The ledger refused that result, as P3 requires, and rejected the task.
 The check excuses another branch only if its outputs show it, so it reports this, and was left as it is. It is the known issue `rollback-voids-result`.

@@ -10,7 +10,7 @@ None of those eleven lost an acknowledged version or broke a chain. For comparis
 | Restore | 92002632, 92003483 | A task without data ran again: `restore-forgets-later-work` |
 | Restore | 92000087 | A stage was rejected, since its producer was cancelled during the restore. That is right, but the checker lacks the stage's lost dispatch |
 | Restore | 92003140 | A stage resumed without a dependency whose failure it had tolerated, as documented. The checker does not see that failure. Seed 91002414 was traced for this |
-| Restore | 92004868 | A stage's result was lost under an epoch from before the restore. Not traced |
+| Restore | 92004868 | A stage's result was lost after [an update of its deadline](bug-restore-rejects-finished-stage.md). Fixed afterwards |
 | Contention | 92004845 | A cancelled task lost its acknowledged checkpoint, which had one copy and no output, since the restore made it a point. Fixed afterwards (`TestRestoreKeepsTheOnlyCopyOfACancelledTasksCheckpoint`) |
 | Contention | 92006198 | A preemption for a window that already had its power. Not traced |
 | Contention | 92000430, 92003144, 92005628, 92006728 | The rule on save time: `contention-loses-save` |

@@ -133,3 +133,21 @@ func TestEvacuationSkipsAStageThatTheMoveOfItsProducerHasRecalled(t *testing.T) 
 	expectEqual(t, "target of the producer", s.tasks["stage0"].Move.GetTarget(), "p1-c0")
 	s.expectStatus("stage1", pb.Status_STATUS_PENDING)
 }
+
+func TestCollectingStageWithALaterDeadlineWaitsAsLongAsItsProducer(t *testing.T) {
+	s := newShardBeforeGap(t)
+	s.hasManualExits = true
+	s.submit("producer", 100, 30*second, hour, dependingOn())
+	s.submit("stage", 100, 5*second, 50*second, dependingOn("producer"))
+	s.advance(20 * second)
+	s.silentCells = map[string]bool{"p0-c0": true}
+	s.publish("p0-c0", 200) // The stage loses its reservation, which its cell does not learn.
+	s.advance(28 * second)
+	expectEqual(t, "whether the stage collects", ledger.IsCollecting(s.tasks["stage"]), true)
+
+	key := &pb.TaskKey{Tenant: s.tasks["stage"].Tenant, RequestId: "stage"}
+	s.execute(&pb.Command{Kind: &pb.Command_Update{Update: &pb.AmendCommand{Key: key, Changes: &pb.Amendment{Deadline: s.now + minute}}}})
+	s.advance(70 * second)
+
+	expectEqual(t, "whether the stage collects at contact", ledger.IsCollecting(s.tasks["stage"]), true)
+}

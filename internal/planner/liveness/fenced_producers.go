@@ -43,13 +43,14 @@ func (m *Monitor) CollectFromProducers(transaction *ledgerpb.Transaction) {
 }
 
 // shouldRestart reports whether task, which collects from fenced, stops waiting for an unreported result in order to run again.
-// FencedInstance.WaitUntil leaves half of the slack, so a task that has waited for it needs no further margin.
+// FencedInstance.WaitUntil leaves half of the slack, so a task that has waited for it needs no further margin. A stage
+// cannot run before its producers have succeeded, and is fenced with one that runs again.
 func shouldRestart(now int64, task *ledgerpb.Task, fenced *ledgerpb.FencedInstance) bool {
 	expiry := lifecycle.ComputeRestartExpiry(task, ledger.GetResumePoint(task))
 	if fenced.WaitUntil <= fenced.StoppedAt {
 		expiry -= recoveryMargin
 	}
-	return !fenced.HasExited && fenced.WaitUntil <= now && now < expiry
+	return !fenced.HasExited && fenced.WaitUntil <= now && now < expiry && !ledger.IsBlocked(task)
 }
 
 // FindReviewTime returns the earliest time after now at which ReviewCollections restarts a producer of cell, if that is lost, or limit if that is earlier.
