@@ -13,9 +13,26 @@ import (
 // Only the reports of its cells resolve a dispatch. The claim of a partner waits for no report, since the task's cell has
 // released the job. What that cell reports waits for the partner, because a disk that was rolled back or replaced knows of no handoff.
 
-// resolveDispatch adopts the instance that a cell has started under a granted epoch, if that continues the task's last
-// version. Otherwise, or if the cell has lost that instance, the task restarts from the newest point that is valid.
+// resolveDispatch decides a claim, and has its cell keep the logs of an instance that will commit nothing.
 func (p *Planner) resolveDispatch(now int64, cellName string, report *ledgerpb.ClaimReport) *ledgerpb.Result {
+	id := report.GetClaim().GetDispatched().GetTaskId()
+	if old := p.state.Task(id); old != nil && report.Timeout != nil && !ledger.IsTimeoutRevoked(old.Spec, report.Timeout) && ledger.GetGrantedEpoch(old, cellName) == report.Claim.Epoch {
+		report = ledger.CopyMessage(report)
+		report.HasJobEnded = true
+	}
+	result := p.decideClaim(now, cellName, report)
+	task := p.state.Task(id)
+	// A live task may yet collect the exit of a job that has ended, and that result has its logs.
+	mayCommit := task != nil && (task.Epoch <= report.Claim.Epoch || report.HasJobEnded && ledger.GetFencedInstance(task) != nil)
+	if report.HasLogs && !mayCommit {
+		p.replicas.RecordClaimedLogs(now, id, cellName, report.Claim.Epoch)
+	}
+	return result
+}
+
+// decideClaim adopts the instance that a cell has started under a granted epoch, if that continues the task's last
+// version. Otherwise, or if the cell has lost that instance, the task restarts from the newest point that is valid.
+func (p *Planner) decideClaim(now int64, cellName string, report *ledgerpb.ClaimReport) *ledgerpb.Result {
 	claim := report.GetClaim()
 	if claim.GetEpoch() == 0 {
 		p.recordSavedPoint(now, cellName, report.LastPoint)

@@ -360,3 +360,51 @@ func TestPartnerDeliversTheResultOfAProcessThatWasReplaced(t *testing.T) {
 	}
 	require.ExpectedFailure(t, "late-report-loses-work", violation)
 }
+
+// newExpiredClaim returns the claim of a partner that has suspended the job at its deadline.
+func (g *gapTest) newExpiredClaim() *pb.ClaimReport {
+	claim := g.newClaim(3)
+	claim.HasLogs, claim.Timeout = true, &pb.ExitReport{IsTimedOut: true, ExitedAt: g.dispatched.Spec.Deadline}
+	return claim
+}
+
+func TestClaimThatHasTimedOutInAGapDeliversItsExit(t *testing.T) {
+	g := newGapTest(t, 2, expiresInGap)
+	g.enterGap()
+	g.endGap()
+
+	g.returnCell(g.getPartner(), &pb.ContactReport{Claims: []*pb.ClaimReport{g.newExpiredClaim()}})
+
+	if g.expectInstance(g.getPartner(), 3); !ledger.HasJobExited(g.getTask()) {
+		t.Errorf("task = %v, expected one whose job has exited", g.getTask())
+	}
+}
+
+func TestClaimThatHasTimedOutContinuesUnderALaterDeadline(t *testing.T) {
+	g := newGapTest(t, 2, expiresInGap)
+	g.enterGap()
+	key := &pb.TaskKey{Tenant: g.dispatched.Tenant, RequestId: g.dispatched.RequestId}
+	g.execute(&pb.Command{Kind: &pb.Command_Update{Update: &pb.AmendCommand{Key: key, Changes: &pb.Amendment{Deadline: g.now + 10*hour}}}}, pb.Refusal_REFUSAL_NONE)
+	g.endGap()
+
+	g.returnCell(g.getPartner(), &pb.ContactReport{Claims: []*pb.ClaimReport{g.newExpiredClaim()}})
+
+	if g.expectInstance(g.getPartner(), 3); ledger.HasJobExited(g.getTask()) {
+		t.Errorf("task = %v, expected one whose job continues", g.getTask())
+	}
+}
+
+func TestCellKeepsTheLogsOfAClaimThatIsNotAdopted(t *testing.T) {
+	g := newGapTest(t, 2)
+	g.enterGap()
+	g.fenceCell("p0-c0")
+	g.endGap()
+	claim := g.newClaim(3)
+	claim.HasLogs = true
+
+	g.returnCell(g.getPartner(), &pb.ContactReport{Claims: []*pb.ClaimReport{claim}})
+
+	if object := g.state.Object(g.dispatched.Id); !ledger.HasUnsavedLogs(object, g.getPartner()) {
+		t.Errorf("object = %v, expected it to name the logs of %s", object, g.getPartner())
+	}
+}

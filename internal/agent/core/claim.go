@@ -149,6 +149,9 @@ func (j *job) isClaimLost() bool { return !j.claim.mayRun && j.phase != phaseExi
 func (j *job) describeClaim() *ledgerpb.ClaimReport {
 	cl := j.claim
 	report := &ledgerpb.ClaimReport{Claim: cl.Claim, HasJobEnded: j.phase == phaseExited && !j.isLive() || j.hasEnded, IsLost: j.isClaimLost(), HasSucceeded: j.holdsSuccess()}
+	if report.HasLogs = j.phase >= phaseRunning && j.origin.GetSpec().GetExec() != nil && !cl.HasResult; j.exit.GetIsTimedOut() {
+		report.Timeout = &ledgerpb.ExitReport{IsTimedOut: true, ExitedAt: j.exit.ExitedAt, WorkDone: j.exit.WorkDone}
+	}
 	if !report.HasSucceeded {
 		report.LastPoint = j.findSavedPoint(cl.Epoch)
 		if cl.Epoch == 0 && cl.ResumePoint == nil {

@@ -73,5 +73,6 @@ func (c *Cell) completeContactReport(refusal ledgerpb.Refusal) {
 		return
 	}
 	c.contact = contactReport{}
+	c.requeueUnlistedObjects()
 	c.wakeJobs()
 }

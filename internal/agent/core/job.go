@@ -311,8 +311,8 @@ func (c *Cell) advanceAbsentJob(j *job) {
 func (c *Cell) stopInstance(j *job) {
 	o := c.findObject(j.id)
 	// A leader of 0.1.0 names no unsaved logs, and expects those of a finished task to be kept.
-	// Those of an evicted instance are named with its fence, and those of a released one at the next contact.
-	isNamed := ledger.HasUnsavedLogs(o.getRecord(), c.config.Name) || o.getRecord().GetExpiresAt() != 0 || o != nil && (ledger.IsEvicted(j.task) || j.claim != nil)
+	// Those of an evicted instance are named with its fence, and those of a released or a claimed one at the next contact.
+	isNamed := ledger.HasUnsavedLogs(o.getRecord(), c.config.Name) || o.getRecord().GetExpiresAt() != 0 || o != nil && (ledger.IsEvicted(j.task) || j.claim != nil || c.contact.isPending)
 	if j.hasUnsavedLogs && c.isReconciling() {
 		// A restored ledger may not know the instance, and learns of it from the inventory.
 		o, isNamed = c.getObject(j.id), true

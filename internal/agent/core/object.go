@@ -262,9 +262,9 @@ func (c *Cell) listHolders(o *object, isHolder func(*ledgerpb.Replica) bool) []s
 	return append(holders, retiring...)
 }
 
-// releaseObject deletes an object that a committed schedule omits, once nothing writes to it.
+// releaseObject deletes an object that a committed schedule omits, once nothing writes to it. The answer to a contact report may name its logs.
 func (c *Cell) releaseObject(o *object) {
-	if j := c.findJob(o.id); !c.hasSchedule || o.pushCount > 0 || j != nil && (j.operation != nil || j.claim != nil || c.keepsResult(j)) {
+	if j := c.findJob(o.id); !c.hasSchedule || c.contact.isPending || o.pushCount > 0 || j != nil && (j.operation != nil || j.claim != nil || c.keepsResult(j)) {
 		return
 	}
 	if !o.isStored {

@@ -20,13 +20,13 @@ func (c *Cell) enforceTimeLimit(j *job) {
 }
 
 // reviewTimeout continues an instance that has timed out, once its record has a higher limit.
-// If its job is gone, as after a restart of the agent, the timeout becomes an interruption.
+// If its job is gone, as after a restart of the agent, or the ledger has adopted it as ended, the timeout becomes an interruption.
 func (c *Cell) reviewTimeout(j *job) {
 	if j.claim != nil || !ledger.IsTimeoutRevoked(j.task.Spec, j.exit) {
 		return
 	}
 	c.dropCommit(j)
-	if !j.isLive() {
+	if !j.isLive() || ledger.HasJobExited(j.task) {
 		c.abandonInstance(j, &ledgerpb.ExitReport{ExitCode: agentExitCode, Failure: j.exit.Failure, Interrupted: true, IsPlanned: true})
 		return
 	}

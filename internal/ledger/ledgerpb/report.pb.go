@@ -823,8 +823,12 @@ type ClaimReport struct {
 	// The cell has no instance: it has released the job, or was reset after the claim.
 	IsLost bool `protobuf:"varint,4,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
 	// The last recovery point of the granted epoch, or nil.
-	LastPoint     *CheckpointReport `protobuf:"bytes,5,opt,name=last_point,json=lastPoint,proto3" json:"last_point,omitempty"`
-	HasSucceeded  bool              `protobuf:"varint,6,opt,name=has_succeeded,json=hasSucceeded,proto3" json:"has_succeeded,omitempty"`
+	LastPoint    *CheckpointReport `protobuf:"bytes,5,opt,name=last_point,json=lastPoint,proto3" json:"last_point,omitempty"`
+	HasSucceeded bool              `protobuf:"varint,6,opt,name=has_succeeded,json=hasSucceeded,proto3" json:"has_succeeded,omitempty"`
+	// The time and the work at which the cell has suspended the job for a time limit, or nil. The job has ended unless that limit was raised.
+	Timeout *ExitReport `protobuf:"bytes,7,opt,name=timeout,proto3" json:"timeout,omitempty"`
+	// The instance is a program that has run, and so has logs.
+	HasLogs       bool `protobuf:"varint,8,opt,name=has_logs,json=hasLogs,proto3" json:"has_logs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -897,6 +901,20 @@ func (x *ClaimReport) GetLastPoint() *CheckpointReport {
 func (x *ClaimReport) GetHasSucceeded() bool {
 	if x != nil {
 		return x.HasSucceeded
+	}
+	return false
+}
+
+func (x *ClaimReport) GetTimeout() *ExitReport {
+	if x != nil {
+		return x.Timeout
+	}
+	return nil
+}
+
+func (x *ClaimReport) GetHasLogs() bool {
+	if x != nil {
+		return x.HasLogs
 	}
 	return false
 }
@@ -2955,7 +2973,7 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12A\n" +
 	"\fresume_point\x18\x03 \x01(\v2\x1e.umbra.ledger.CheckpointReportR\vresumePoint\x12\x1d\n" +
 	"\n" +
-	"has_result\x18\x04 \x01(\bR\thasResult\"\xf6\x01\n" +
+	"has_result\x18\x04 \x01(\bR\thasResult\"\xc5\x02\n" +
 	"\vClaimReport\x12)\n" +
 	"\x05claim\x18\x01 \x01(\v2\x13.umbra.ledger.ClaimR\x05claim\x12\x1b\n" +
 	"\twork_done\x18\x02 \x01(\x03R\bworkDone\x12\"\n" +
@@ -2963,7 +2981,9 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\ais_lost\x18\x04 \x01(\bR\x06isLost\x12=\n" +
 	"\n" +
 	"last_point\x18\x05 \x01(\v2\x1e.umbra.ledger.CheckpointReportR\tlastPoint\x12#\n" +
-	"\rhas_succeeded\x18\x06 \x01(\bR\fhasSucceeded\"\xa7\x01\n" +
+	"\rhas_succeeded\x18\x06 \x01(\bR\fhasSucceeded\x122\n" +
+	"\atimeout\x18\a \x01(\v2\x18.umbra.ledger.ExitReportR\atimeout\x12\x19\n" +
+	"\bhas_logs\x18\b \x01(\bR\ahasLogs\"\xa7\x01\n" +
 	"\fHandoffOffer\x12&\n" +
 	"\x04task\x18\x01 \x01(\v2\x12.umbra.ledger.TaskR\x04task\x12A\n" +
 	"\fresume_point\x18\x02 \x01(\v2\x1e.umbra.ledger.CheckpointReportR\vresumePoint\x12,\n" +
@@ -3232,56 +3252,57 @@ var file_ledger_ledgerpb_report_proto_depIdxs = []int32{
 	19, // 31: umbra.ledger.Claim.resume_point:type_name -> umbra.ledger.CheckpointReport
 	5,  // 32: umbra.ledger.ClaimReport.claim:type_name -> umbra.ledger.Claim
 	19, // 33: umbra.ledger.ClaimReport.last_point:type_name -> umbra.ledger.CheckpointReport
-	37, // 34: umbra.ledger.HandoffOffer.task:type_name -> umbra.ledger.Task
-	19, // 35: umbra.ledger.HandoffOffer.resume_point:type_name -> umbra.ledger.CheckpointReport
-	20, // 36: umbra.ledger.HandoffOffer.exit:type_name -> umbra.ledger.ExitReport
-	3,  // 37: umbra.ledger.JobEndReport.instance:type_name -> umbra.ledger.Instance
-	3,  // 38: umbra.ledger.StopReport.instance:type_name -> umbra.ledger.Instance
-	19, // 39: umbra.ledger.StopReport.last_point:type_name -> umbra.ledger.CheckpointReport
-	3,  // 40: umbra.ledger.PreparationReport.instance:type_name -> umbra.ledger.Instance
-	3,  // 41: umbra.ledger.RestoreWaitReport.instance:type_name -> umbra.ledger.Instance
-	3,  // 42: umbra.ledger.UnpackingReport.instance:type_name -> umbra.ledger.Instance
-	3,  // 43: umbra.ledger.StateSizeReport.instance:type_name -> umbra.ledger.Instance
-	3,  // 44: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
-	3,  // 45: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
-	38, // 46: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
-	18, // 47: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
-	39, // 48: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
-	3,  // 49: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
-	38, // 50: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
-	18, // 51: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
-	40, // 52: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
-	39, // 53: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
-	19, // 54: umbra.ledger.ExitReport.point:type_name -> umbra.ledger.CheckpointReport
-	5,  // 55: umbra.ledger.ExitReport.claim:type_name -> umbra.ledger.Claim
-	19, // 56: umbra.ledger.ExitReport.last_point:type_name -> umbra.ledger.CheckpointReport
-	3,  // 57: umbra.ledger.MoveProgressReport.instance:type_name -> umbra.ledger.Instance
-	3,  // 58: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
-	29, // 59: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
-	41, // 60: umbra.ledger.InventoryReport.sensed_limit:type_name -> umbra.ledger.LimitStep
-	27, // 61: umbra.ledger.InventoryReport.notices:type_name -> umbra.ledger.TaskNotice
-	42, // 62: umbra.ledger.InventoryReport.previous_record:type_name -> umbra.ledger.Cell
-	26, // 63: umbra.ledger.InventoryReport.discarded_instances:type_name -> umbra.ledger.DiscardedInstance
-	43, // 64: umbra.ledger.DiscardedInstance.logs:type_name -> umbra.ledger.UnsavedLogs
-	44, // 65: umbra.ledger.TaskNotice.amendment:type_name -> umbra.ledger.Amendment
-	29, // 66: umbra.ledger.TaskNotice.requeue:type_name -> umbra.ledger.StoredVersion
-	45, // 67: umbra.ledger.TaskNotice.last_version:type_name -> umbra.ledger.Content
-	44, // 68: umbra.ledger.TaskNotice.final_amendment:type_name -> umbra.ledger.Amendment
-	46, // 69: umbra.ledger.TaskNotice.rejection:type_name -> umbra.ledger.Decision
-	27, // 70: umbra.ledger.TaskNotices.notices:type_name -> umbra.ledger.TaskNotice
-	38, // 71: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	30, // 72: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
-	32, // 73: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
-	43, // 74: umbra.ledger.ListedVersions.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
-	38, // 75: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	30, // 76: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
-	47, // 77: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
-	3,  // 78: umbra.ledger.DrawReport.instance:type_name -> umbra.ledger.Instance
-	79, // [79:79] is the sub-list for method output_type
-	79, // [79:79] is the sub-list for method input_type
-	79, // [79:79] is the sub-list for extension type_name
-	79, // [79:79] is the sub-list for extension extendee
-	0,  // [0:79] is the sub-list for field type_name
+	20, // 34: umbra.ledger.ClaimReport.timeout:type_name -> umbra.ledger.ExitReport
+	37, // 35: umbra.ledger.HandoffOffer.task:type_name -> umbra.ledger.Task
+	19, // 36: umbra.ledger.HandoffOffer.resume_point:type_name -> umbra.ledger.CheckpointReport
+	20, // 37: umbra.ledger.HandoffOffer.exit:type_name -> umbra.ledger.ExitReport
+	3,  // 38: umbra.ledger.JobEndReport.instance:type_name -> umbra.ledger.Instance
+	3,  // 39: umbra.ledger.StopReport.instance:type_name -> umbra.ledger.Instance
+	19, // 40: umbra.ledger.StopReport.last_point:type_name -> umbra.ledger.CheckpointReport
+	3,  // 41: umbra.ledger.PreparationReport.instance:type_name -> umbra.ledger.Instance
+	3,  // 42: umbra.ledger.RestoreWaitReport.instance:type_name -> umbra.ledger.Instance
+	3,  // 43: umbra.ledger.UnpackingReport.instance:type_name -> umbra.ledger.Instance
+	3,  // 44: umbra.ledger.StateSizeReport.instance:type_name -> umbra.ledger.Instance
+	3,  // 45: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
+	3,  // 46: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
+	38, // 47: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
+	18, // 48: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
+	39, // 49: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
+	3,  // 50: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
+	38, // 51: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
+	18, // 52: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
+	40, // 53: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
+	39, // 54: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
+	19, // 55: umbra.ledger.ExitReport.point:type_name -> umbra.ledger.CheckpointReport
+	5,  // 56: umbra.ledger.ExitReport.claim:type_name -> umbra.ledger.Claim
+	19, // 57: umbra.ledger.ExitReport.last_point:type_name -> umbra.ledger.CheckpointReport
+	3,  // 58: umbra.ledger.MoveProgressReport.instance:type_name -> umbra.ledger.Instance
+	3,  // 59: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
+	29, // 60: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
+	41, // 61: umbra.ledger.InventoryReport.sensed_limit:type_name -> umbra.ledger.LimitStep
+	27, // 62: umbra.ledger.InventoryReport.notices:type_name -> umbra.ledger.TaskNotice
+	42, // 63: umbra.ledger.InventoryReport.previous_record:type_name -> umbra.ledger.Cell
+	26, // 64: umbra.ledger.InventoryReport.discarded_instances:type_name -> umbra.ledger.DiscardedInstance
+	43, // 65: umbra.ledger.DiscardedInstance.logs:type_name -> umbra.ledger.UnsavedLogs
+	44, // 66: umbra.ledger.TaskNotice.amendment:type_name -> umbra.ledger.Amendment
+	29, // 67: umbra.ledger.TaskNotice.requeue:type_name -> umbra.ledger.StoredVersion
+	45, // 68: umbra.ledger.TaskNotice.last_version:type_name -> umbra.ledger.Content
+	44, // 69: umbra.ledger.TaskNotice.final_amendment:type_name -> umbra.ledger.Amendment
+	46, // 70: umbra.ledger.TaskNotice.rejection:type_name -> umbra.ledger.Decision
+	27, // 71: umbra.ledger.TaskNotices.notices:type_name -> umbra.ledger.TaskNotice
+	38, // 72: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	30, // 73: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
+	32, // 74: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
+	43, // 75: umbra.ledger.ListedVersions.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
+	38, // 76: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	30, // 77: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
+	47, // 78: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
+	3,  // 79: umbra.ledger.DrawReport.instance:type_name -> umbra.ledger.Instance
+	80, // [80:80] is the sub-list for method output_type
+	80, // [80:80] is the sub-list for method input_type
+	80, // [80:80] is the sub-list for extension type_name
+	80, // [80:80] is the sub-list for extension extendee
+	0,  // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_report_proto_init() }

@@ -3,6 +3,8 @@ package replication
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -39,4 +41,17 @@ func (m *Manager) AddClaimedPoint(transaction *ledgerpb.Transaction, task *ledge
 	}
 	epoch := point.Content.GetEpoch()
 	return ledger.IsEpochOfLastInstance(m.state.Task(task.Id), epoch) && m.addPoint(transaction, task, epoch, report, []string{cellName}) == nil
+}
+
+// RecordClaimedLogs has the named cell keep the logs of the instance that it has run under a granted epoch, which the ledger
+// does not adopt. The task with the given id may have finished. A later version of its object replaces those logs.
+func (m *Manager) RecordClaimedLogs(now int64, id uint64, cellName string, epoch uint64) {
+	old, cell := m.state.Object(id), m.state.Cell(cellName)
+	if old == nil || cell == nil || m.state.IsReconciling() || old.Content.GetEpoch() >= epoch || hasEpoch(old.UnsavedLogs, epoch) {
+		return
+	}
+	transaction := m.committer.NewTransaction(now)
+	transaction.Objects = []*ledgerpb.Object{proto.CloneOf(old)}
+	addUnsavedLogs(transaction.Objects[0], epoch, cell.Record)
+	_ = m.committer.Commit(transaction)
 }
