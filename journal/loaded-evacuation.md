@@ -70,7 +70,7 @@ backplane from 0.55 to 0.84. Goodput was 0.764 against 0.768. The chosen option 
 - **The pause misses 2 s for a job without a target,** which 2 of 610 were. No cell can reserve its declared work, so it is saved and waits in the backlog.
 - **The pause is not the wait for power.** An instance starts on its target even if its window is later, and three quarters of the running jobs waited over 2 s for that. An evacuation displaces nothing, and it takes only reservations,
   while the power that becomes free in a full fleet is lent. A lease for a job that awaits its window was not tried.
-- **With all crosslinks at 50 kb/s, unplanned,** every job that was still running left, the last after 5.4 s, which is the grace time. The jobs that had exited kept their results on the cell, and lost them with it: 15 of 103.
+- **With all crosslinks at 50 kb/s, unplanned,** every job that was still running left, the last after 5.4 s, which is the grace time. The jobs that had exited kept their results on the cell, and lost them with it: 15 of 103. That [was fixed](bug-evacuation-leaves-results.md) later.
   On 640 cells no job left, and the source completed three dials to neighbors in 7 s. The simulator's proxy was at its limit of connections, which is the likely cause, and was not confirmed.
 - **With links at their scaled rates,** 22 of 159 jobs were saved in 40 s of warning, against 12 of 180, in single runs. The wire time is 55 to 75 s, and the source got about 40% of its backplane, probably because the handshakes of other cells' results take the rest.
   Up to 16 moves divide that equally, because their queue forms in the backplane, which knows no priorities.

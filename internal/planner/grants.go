@@ -4,6 +4,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/gaps"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/planner/replication"
 )
 
@@ -15,9 +16,35 @@ func (p *Planner) grantEpochs(transaction *ledgerpb.Transaction) {
 		if dispatch := ledger.GetDispatch(task); dispatch == nil || dispatch.ResetEpoch != 0 || task.Spec.Resources != nil || ledger.HasJobExited(task) || ledger.IsBlocked(task) {
 			continue
 		}
-		resetEpoch := ledger.GetSuccessorEpoch(task)
-		gaps.EditDispatch(task).ResetEpoch, task.GrantedEpoch = resetEpoch, resetEpoch+1
+		addGrants(task)
 		p.assignPartner(transaction, task)
+	}
+}
+
+// addGrants gives the dispatch of task, a new record, its two epochs.
+func addGrants(task *ledgerpb.Task) {
+	resetEpoch := ledger.GetSuccessorEpoch(task)
+	gaps.EditDispatch(task).ResetEpoch, task.GrantedEpoch = resetEpoch, resetEpoch+1
+}
+
+// assignResultPartner names a partner for the task with the given id, if its job has exited on the named cell,
+// and that is failing. The cell offers the result to its partner while the copies on other platforms are late.
+func (p *Planner) assignResultPartner(now int64, cellName string, id uint64) {
+	old := p.state.Task(id)
+	dispatch := ledger.GetDispatch(old)
+	if !ledger.HasJobExited(old) || old.Cell != cellName || !p.state.Cell(cellName).Record.Telemetry.GetDegraded() ||
+		ledger.IsCollecting(old) || ledger.IsBlocked(old) || dispatch.GetPartner() != "" || dispatch.GetResultHolder() != "" {
+		return
+	}
+	task := lifecycle.CopyTask(old)
+	if dispatch == nil {
+		task.Dispatch = &ledgerpb.Dispatch{Epoch: task.Epoch, Start: min(now, task.StartedAt)}
+	}
+	if task.Dispatch.ResetEpoch == 0 {
+		addGrants(task)
+	}
+	if transaction := p.committer.NewTransaction(now, task); p.assignPartner(transaction, task) {
+		_ = p.committer.Commit(transaction)
 	}
 }
 
@@ -36,9 +63,9 @@ func isActiveReplica(object *ledgerpb.Object, cellName string) bool {
 }
 
 // assignPartner names a partner in the dispatch of task, a new record of the transaction, and reserves its storage there.
-// It reports whether there is one. A partner runs the job on a lease, so a job that must not be suspended has none.
+// It reports whether there is one. A partner runs the job on a lease, so a job that must not be suspended has none until it has exited.
 func (p *Planner) assignPartner(transaction *ledgerpb.Transaction, task *ledgerpb.Task) bool {
-	if task.Dispatch.ResetEpoch == 0 || task.Spec.ForbidSuspension || p.state.IsReconciling() {
+	if task.Dispatch.ResetEpoch == 0 || task.Spec.ForbidSuspension && !ledger.HasJobExited(task) || p.state.IsReconciling() {
 		return false
 	}
 	partner := p.choosePartner(transaction.Time, task)

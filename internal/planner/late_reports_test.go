@@ -408,3 +408,26 @@ func TestCellKeepsTheLogsOfAClaimThatIsNotAdopted(t *testing.T) {
 		t.Errorf("object = %v, expected it to name the logs of %s", object, g.getPartner())
 	}
 }
+
+func TestNeighborDeliversTheLateResultOfADegradedCellThatDies(t *testing.T) {
+	d := newDataPlane(t, 3, 2)
+	id := d.submit("p0-c0")
+	d.report(&pb.Report{Cell: "p0-c0", Kind: &pb.Report_JobEnd{JobEnd: &pb.JobEndReport{Instance: &pb.Instance{TaskId: id, Epoch: 1}}}}, pb.Refusal_REFUSAL_NONE)
+	reportDelay := func() {
+		d.report(&pb.Report{Cell: "p0-c0", Kind: &pb.Report_ReplicaFailure{ReplicaFailure: &pb.ReplicaFailureReport{ObjectId: id}}}, pb.Refusal_REFUSAL_NONE)
+	}
+	if reportDelay(); ledger.GetPartner(d.state.Task(id)) != "" {
+		t.Fatalf("task = %v, expected no partner on a healthy cell", d.state.Task(id))
+	}
+
+	d.publish("p0-c0", true)
+	reportDelay()
+	claim := &pb.Claim{Dispatched: &pb.Instance{TaskId: id, Epoch: 1}, Epoch: ledger.GetGrantedEpoch(d.state.Task(id), "p0-c1"), HasResult: true}
+	d.report(&pb.Report{Cell: "p0-c1", Kind: &pb.Report_Claim{Claim: &pb.ClaimReport{Claim: claim, HasJobEnded: true}}}, pb.Refusal_REFUSAL_CONFLICT)
+	d.silent["p0-c0"] = true
+	d.advance(10 * second)
+
+	if d.expectCollecting(id); d.state.Task(id).Cell != "p0-c1" {
+		t.Errorf("task = %v, expected it to collect from p0-c1", d.state.Task(id))
+	}
+}

@@ -231,6 +231,7 @@ func (p *Planner) recordReplicaFailure(now int64, cellName string, report *ledge
 	if result.Refusal != ledgerpb.Refusal_REFUSAL_CONFLICT && !report.IsCongested {
 		p.liveness.RecordCopyFailure(now, cellName, report.FailedCell, report.ObjectId)
 	}
+	p.assignResultPartner(now, cellName, report.ObjectId)
 	return result
 }
 

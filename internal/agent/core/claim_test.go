@@ -282,3 +282,22 @@ func TestAgentThatRestartsBeforeItNoticesAGapResumesFromItsReportedVersion(t *te
 		t.Errorf("started task = %v, expected epoch 2 and the point of sequence 1", task)
 	}
 }
+
+func TestDegradedCellOffersALateResultInContact(t *testing.T) {
+	h := newHarness(t)
+	task, _ := h.startJob(1, second)
+	task.Phase, task.Dispatch = pb.Phase_PHASE_ACTIVE, &pb.Dispatch{Epoch: 1, ResetEpoch: 2, Partner: "a"}
+	h.put(task)
+	h.setReading(core.Reading{Power: 1000 * watt, Heat: 1000 * watt, IsDegraded: true})
+	h.elapse(second)
+	h.capture(core.PurposeResult)
+
+	h.elapse(second)
+	h.complete(core.OperationReplicate, core.Result{Status: core.StatusFailed}) // The cell has cancelled the copy to all replicas.
+	h.replicate("a")
+	h.complete(core.OperationOffer, core.Result{})
+
+	if cells := h.findOperation(core.OperationReplicate).Cells; len(cells) != 2 {
+		t.Errorf("chain after the offer = %v, expected both other replicas", cells)
+	}
+}

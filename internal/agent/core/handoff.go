@@ -45,7 +45,7 @@ func (c *Cell) beginHandoffs() (wakeAt int64) {
 		switch {
 		case j.handoff != nil && j.phase == phaseRunning && j.move.isPastGracePeriod():
 			activeCount++
-		case !c.mayOfferResult(j) && (j.handoff != nil || !c.mayHandOff(j)):
+		case (j.operation != nil || !c.hasUnofferedResult(j)) && (j.handoff != nil || !c.mayHandOff(j)):
 		case j.handoffRetry.retryAt > c.now:
 			wakeAt = min(wakeAt, j.handoffRetry.retryAt)
 		default:
@@ -105,27 +105,9 @@ func (c *Cell) isRestartLate(j *job, savedWork int64) bool {
 	return j.workDone-savedWork > spec.Power*restartMargin && c.getLedgerTime()+restartMargin+(ledger.ComputeTotalWork(j.task)-savedWork)/spec.Power > spec.Deadline
 }
 
-// mayOfferResult reports whether the job has succeeded, and its partner has yet to learn of that.
-func (c *Cell) mayOfferResult(j *job) bool {
-	return j.phase == phaseExited && j.holdsSuccess() && j.commit.isCaptured && j.operation == nil && !j.isResultOffered &&
-		j.claim == nil && c.isCurrent(j) && hasPartner(j.task)
-}
-
 // hasPartner reports whether the task's dispatch names a partner that the ledger has not revoked.
 func hasPartner(task *ledgerpb.Task) bool {
 	return ledger.GetPartner(task) != "" && task.Dispatch.PartnerRevokedAt == 0
-}
-
-// offerResult offers the job's result once its partner has verified that. It needs no release, since the job runs
-// nowhere again: the ledger takes the result from whichever cell reports first.
-func (c *Cell) offerResult(j *job) {
-	j.handoffRetry.recordFailure(c.now)
-	isFromPartner := func(receipt *ledgerpb.Receipt) bool { return receipt.Cell == ledger.GetPartner(j.task) }
-	if ledger.HasData(j.commit.content) && !slices.ContainsFunc(j.commit.receipts, isFromPartner) {
-		j.commit.replicas = nil
-		return
-	}
-	c.startJobOperation(j, &Operation{Kind: OperationOffer, Offer: &ledgerpb.HandoffOffer{Task: j.record, Exit: j.exit}})
 }
 
 // abortHandoff lets the job continue on this cell after a failure of its handoff.

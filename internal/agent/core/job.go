@@ -120,6 +120,8 @@ type instance struct {
 	handoffRetry backoff
 	// isResultOffered is set once the partner has taken the offer of the job's result.
 	isResultOffered bool
+	// contactOfferStepCount counts the operations of offerLateResult.
+	contactOfferStepCount int
 	// grace is nil until the job has got its stop signal.
 	grace *gracePeriod
 	// hasEnded is set once the job has ended by itself, which may precede phaseExited.
@@ -232,7 +234,9 @@ func (c *Cell) advanceJob(j *job) {
 		c.followMove(j)
 		c.followStaging(j)
 		c.followGracePeriod(j)
-		c.advanceCommit(j)
+		if !c.offerLateResult(j) {
+			c.advanceCommit(j)
+		}
 		c.reportMoveProgress(j)
 		c.reportEnd(j)
 	}
