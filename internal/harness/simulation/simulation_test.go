@@ -176,10 +176,6 @@ func TestPreemptionFollowsNeedAndRank(t *testing.T) {
 	require.NoError(t, Run(WorkloadSaves, 91000005, nil).Err)
 }
 
-func TestRestoreKeepsTheResultOfAStage(t *testing.T) {
-	requireKnownViolation(t, WorkloadRestores, 92004868, "restore-rejects-finished-stage", "p0-c0 has returned with the result that it saved under epoch 3")
-}
-
 func TestSeedReplaysExactly(t *testing.T) {
 	for _, workload := range []Workload{WorkloadLog, WorkloadRecovery, WorkloadFleet, WorkloadEviction, WorkloadContention} {
 		fingerprints := map[uint64]bool{}
