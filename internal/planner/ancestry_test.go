@@ -155,6 +155,20 @@ func TestRestorePrefersAClaimOnlyIfItsCellHasLearnedOfItsAcknowledgement(t *test
 	}
 }
 
+func TestRestorePrefersACollectedClaimToTheSuccessBeforeARollback(t *testing.T) {
+	s, task := newRestoredShard(t, 1)
+	other, collected := withAncestry(newStoredResult(task, 1, 6, 2, &pb.StoredExit{}), 1, nil), withAncestry(newStoredResult(task, 4, 91, 2, &pb.StoredExit{}), 2, nil)
+	ancestry := collected.Checkpoint.Ancestry
+	ancestry.ClaimingCell, ancestry.Executions[0].Epoch = restoredCells[0], 2
+
+	s.sendInventory(restoredCells[0], &pb.InventoryReport{})
+	for _, cell := range restoredCells[1:] {
+		s.sendInventory(cell, &pb.InventoryReport{Versions: []*pb.StoredVersion{other, collected}})
+	}
+
+	expectEqual(t, "epoch of the result", s.tasks["job"].Checkpoint.GetContent().GetEpoch(), 4)
+}
+
 func TestRestoreTakesNoVersionOfAGrantedEpochForARequeue(t *testing.T) {
 	s := newShardBeforeGap(t)
 	s.submit("job", 100, minute, 10*hour, asProgram)

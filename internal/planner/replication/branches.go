@@ -40,7 +40,12 @@ func (m *Manager) isRefutedClaim(task *ledgerpb.Task, claimed *ledgerpb.ListedVe
 	if cellName == "" || claimed.IsAcknowledged || showsAdoption(claimed, versions) {
 		return false
 	}
+	// The ledger collects a result under a new epoch, which it would not have issued after acknowledging a success.
+	isCollected := claimed.Checkpoint.Content.Epoch > ledger.GetExecution(claimed.Checkpoint).Epoch
 	return slices.ContainsFunc(versions[:slices.Index(versions, claimed)], func(earlier *ledgerpb.ListedVersion) bool {
+		if isCollected && earlier.Exit != nil && !isFailure(earlier.Exit) {
+			return false
+		}
 		isCopied := slices.ContainsFunc(earlier.Holders, func(holder *ledgerpb.Replica) bool { return holder.Cell != cellName })
 		isRetried := isFailure(earlier.Exit) && (!isClassifiable(earlier) || !m.classifyResult(task, earlier).IsFinal())
 		return (earlier.IsAcknowledged || isCopied && !isRetried) && !ledger.ContinuesCheckpoint(claimed.Checkpoint, earlier.Checkpoint)
