@@ -24,3 +24,14 @@ That is 36 of 8,000 save seeds, against 7 of 4,000 other seeds at 55d6251e. The 
 - About one restore seed in 3,000 rolls back every disk with an acknowledged version, as 81000117, 81000183, 85003542, 90000071 and 90006807 did. No restore can return that version. The rule still fails, and now names the disks that have it.
 - Restore seeds 82005143 and 90002413 lost the point of a stage: `restore-discards-stage-point`.
 - In contention seed 91002916, which has no restore, the ledger refuses a transaction of the planner, also at 3e08a392. At af1629ec, contention seed 91001503 broke the rule on renewed windows, and save seed 91000005 that on rank. None was traced.
+
+## With evidence for restored successes
+
+At ab2970b5, 1,200 pipeline seeds from 103000000 passed, and 4 of 1,200 restore seeds failed, none on the new rules.
+
+| Seed | Cause |
+| --- | --- |
+| 103000077 | Two rollbacks of one cell overlap. Its registration did not list the result, which the cell offered 1 ms after the rejection. Not traced further |
+| 103000151 | A failure from before a reset prevails over the success after it: `restore-discards-unreplicated-work` |
+| 103000707 | A disk was rolled back after its inventory: `restore-misses-rolled-back-work` |
+| 103001050 | No disk has the acknowledged version |
