@@ -18,7 +18,7 @@ The repetition replaces the run's entry, so a second restore finds it too.
 
 The first version remembered only the newest lost range of each shard. The new simulation lost runs in 2 of 100 seeds: a restore from an abandoned history brings an older range back. The record now has each shard's whole list.
 
-**What is left.** The log is a ring of 256 pages of 1 KiB, or over 8,000 runs of one shard, since settings are in memory. A repetition relies on request IDs, so it runs a surviving task again if that has expired. Storing each task's id would tell them apart, at 80 KB for a run of 10,000.
+**What is left** is the limit `restore-outlasts-schedule-history`. The log is a ring of 256 pages of 1 KiB, or over 8,000 runs of one shard, since settings are in memory. A repetition relies on request IDs, so it runs a surviving task again if that has expired. Storing each task's id would tell them apart, at 80 KB for a run of 10,000.
 
 **Test.** `TestEachOccurrenceRunsOnceThroughFailoversAndRestores`, whose planted fault hides the restores; `TestRunLogKeepsTheLastRunsWithinItsLimit`; `server.TestScheduleRepeatsTheRunsThatTheRecoveryOfAnotherShardHasLost`.
 

@@ -196,6 +196,29 @@ func TestRunLogKeepsTheLastRunsWithinItsLimit(t *testing.T) {
 	})
 }
 
+func TestRepeatedRunSparesASurvivingTaskThatHasExpired(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		schedules, model := createTestSchedule(t, 2, newTestSchedule(time.Hour))
+		model.retention, model.selectShard = time.Minute, func(requestID string) uint32 { return uint32(requestID[len(requestID)-1] - 'x') }
+		backup := model.copyShard(1)
+		time.Sleep(time.Hour)
+		advanceFor(t, schedules, RoundInterval)
+		time.Sleep(2 * model.retention)
+
+		model.restoreShard(1, backup)
+		advanceFor(t, schedules, 2*RoundInterval)
+
+		if taskCount := len(model.shards[1].tasks); taskCount != 1 {
+			t.Fatalf("the restored shard has %d tasks, expected 1", taskCount)
+		}
+		var violation error
+		if taskCount := len(model.shards[0].tasks); taskCount != 1 {
+			violation = fmt.Errorf("the other shard has created %d tasks, expected 1", taskCount)
+		}
+		require.ExpectedFailure(t, "restore-outlasts-schedule-history", violation)
+	})
+}
+
 func TestStalledRunsDelayNoOtherTenant(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		schedules, model := createTestSchedule(t, 1, newTestSchedule(time.Second))
