@@ -140,10 +140,10 @@ func readMessage(path string, message *umbrav1.PublishTelemetryRequest) error {
 	if err := protojson.Unmarshal(content, message); err != nil {
 		return err
 	}
-	// The cells may be published apart.
+	// The cells may be published apart. One that keeps RepeatsForecast has no known forecast, and is invalid.
 	for index, cell := range message.Cells {
 		if cell.RepeatsForecast && index > 0 && len(cell.Forecast) == 0 {
-			cell.Forecast, cell.RepeatsForecast = message.Cells[index-1].Forecast, false
+			cell.Forecast, cell.RepeatsForecast = message.Cells[index-1].Forecast, message.Cells[index-1].RepeatsForecast
 		}
 	}
 	return markFailedReadings(content, message.Cells)

@@ -65,7 +65,7 @@ func hasValidValues(cell *umbrav1.CellTelemetry) bool {
 		values = append(values, step.PowerLimitWatts, step.HeatLimitWatts)
 	}
 	// With a NaN, both bounds are NaN and fail their comparison.
-	return slices.Min(values) >= 0 && slices.Max(values) <= maxWatts && len(cell.Forecast) <= maxForecastSteps &&
+	return slices.Min(values) >= 0 && slices.Max(values) <= maxWatts && len(cell.Forecast) <= maxForecastSteps && !cell.RepeatsForecast &&
 		cell.BackplaneBitsPerSecond >= 0 && cell.BackplaneBitsPerSecond <= maxBackplaneBitsPerSecond
 }
 

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -17,6 +18,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/server/convert"
 )
 
 func pollUntilCleanup(t *testing.T, path string, latest *latestTelemetry) {
@@ -50,6 +52,24 @@ func TestExcessiveBackplaneRateStopsItsCell(t *testing.T) {
 
 	if limit := cells[0].PowerLimitWatts; limit != 0 {
 		t.Errorf("limit = %v W, expected 0", limit)
+	}
+}
+
+func TestCellWithoutAForecastToRepeatIsPublishedAsStopped(t *testing.T) {
+	const forecast = `"forecast": [{"start": "2030-01-01T00:00:00Z", "powerLimitWatts": 100}]`
+	var cells []string
+	for index, fields := range []string{`"repeatsForecast": true`, `"repeatsForecast": true`, forecast, `"repeatsForecast": true`, forecast + `, "repeatsForecast": true`} {
+		cells = append(cells, fmt.Sprintf(`{"cell": "c%d", "platform": "p", "powerLimitWatts": 600, %s}`, index, fields))
+	}
+	version := startPolling(t, newLatestTelemetry())(strings.Join(cells, ","))
+
+	var limits []int64
+	for _, publication := range require.Value(convert.ToPublications(version)) {
+		limits = append(limits, publication.Telemetry.PowerLimit/1000)
+	}
+
+	if expected := []int64{0, 0, 600, 600, 0}; !slices.Equal(limits, expected) {
+		t.Errorf("limits = %v W, expected %v W", limits, expected)
 	}
 }
 
