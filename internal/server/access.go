@@ -243,6 +243,9 @@ func (s *Server) authorizeAgent(ctx context.Context, cell, platform string, prev
 	if checker.Err() != nil {
 		return 0, checker.Err()
 	}
+	if err := s.platforms.chargeNewPlatform(ctx, *getCaller(ctx).node, platform); err != nil {
+		return 0, err
+	}
 	if previousShard != nil {
 		if err := s.platforms.restorePlatform(ctx, platform, *previousShard); err != nil {
 			return 0, err

@@ -121,8 +121,10 @@ func (s *clusterService) RevokeNode(ctx context.Context, request *umbrav1.Revoke
 	if !request.Force && len(renewals) == 0 {
 		return nil, status.Errorf(codes.NotFound, "no running server has heard from %s; force the revocation if the name is right", identity)
 	}
-	if err := s.recordRevokedCells(ctx, identity, renewals); err != nil {
-		return nil, err
+	for _, renewal := range renewals {
+		if err := s.recordAgentCells(ctx, renewal); err != nil {
+			return nil, err
+		}
 	}
 	_, err := s.updateDirectory(ctx, newOperatorAudit(ctx, identity.String()), func(edited directory.Directory) error {
 		edited.RevokeNode(identity, time.Now())

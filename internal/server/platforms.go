@@ -3,12 +3,14 @@ package server
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
+	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/server/convert"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
@@ -45,6 +47,32 @@ func (s *platformAssigner) locatePlatforms(ctx context.Context, platforms []stri
 			return nil, status.FromContextError(ctx.Err()).Err()
 		}
 	}
+}
+
+const (
+	// addedPlatformsKeyPrefix precedes the role and name of an agent. The value is the platforms that it has added, separated by spaces.
+	addedPlatformsKeyPrefix = "added-platforms/"
+	// sparePlatformCount is how many platforms an agent may add beyond one for each of its cells, as after a mistyped --platform.
+	sparePlatformCount = 8
+)
+
+// chargeNewPlatform counts platform against agent unless it has a shard, so that no agent can fill the directory. A retired platform no longer counts.
+func (s *platformAssigner) chargeNewPlatform(ctx context.Context, agent pki.Identity, platform string) error {
+	current := s.loadView()
+	if _, isKnown := current.Platforms[platform]; isKnown {
+		return nil
+	}
+	return s.shards.UpdateSetting(ctx, 0, nil, addedPlatformsKeyPrefix+agent.String(), func(value []byte) ([]byte, error) {
+		added := slices.DeleteFunc(strings.Fields(string(value)), func(name string) bool {
+			_, isKnown := current.Platforms[name]
+			return name == platform || !isKnown && current.GetAssignmentTime(name) != 0
+		})
+		if len(added) >= len(agent.Cells)+sparePlatformCount {
+			return nil, status.Errorf(codes.FailedPrecondition, "%s has added %d platforms, which is the limit for its %d cells; add platform %s with `umbra cluster add-platform`",
+				agent, len(added), len(agent.Cells), platform)
+		}
+		return []byte(strings.Join(append(added, platform), " ")), nil
+	})
 }
 
 // assignPlatforms serves all the waiting platformRequests with one change to

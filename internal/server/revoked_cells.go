@@ -10,20 +10,28 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/server/serverpb"
 )
 
-// revokedCellsKeyPrefix precedes the role and name of an agent that has been revoked. The value is the names of its cells, separated by spaces.
+// revokedCellsKeyPrefix precedes the role and name of an agent. The value is the cells of all its certificates, separated by spaces.
 const revokedCellsKeyPrefix = "revoked-cells/"
 
-// recordRevokedCells stores the cells that renewals, those of node, name. Only a running server knows them.
-func (s *directoryCache) recordRevokedCells(ctx context.Context, node pki.Identity, renewals []*serverpb.Renewal) error {
-	var cells []string
-	for _, renewal := range renewals {
-		cells = append(cells, renewal.Cells...)
+// recordAgentCells stores the cells that renewal names, which its node's revocation will need. An agent that is named after its only cell needs no record.
+func (s *directoryCache) recordAgentCells(ctx context.Context, renewal *serverpb.Renewal) error {
+	return s.shards.UpdateSetting(ctx, 0, nil, revokedCellsKeyPrefix+renewal.Node, func(value []byte) ([]byte, error) {
+		cells := slices.Concat(strings.Fields(string(value)), renewal.Cells)
+		if len(value) == 0 && len(cells) == 1 && renewal.Node == (pki.Identity{Role: pki.RoleAgent, Name: cells[0]}).String() {
+			return nil, nil
+		}
+		return []byte(strings.Join(slices.Compact(slices.Sorted(slices.Values(cells))), " ")), nil
+	})
+}
+
+// recordNewAgents stores the cells of the agents that this server has heard from since its last call. It leaves the rest to the next call after a failure.
+func (s *Server) recordNewAgents(ctx context.Context) {
+	for _, renewal := range s.renewals.listUnrecorded() {
+		if s.recordAgentCells(ctx, renewal) != nil {
+			return
+		}
+		s.renewals.markRecorded(renewal)
 	}
-	if len(cells) == 0 {
-		return nil
-	}
-	value := []byte(strings.Join(slices.Compact(slices.Sorted(slices.Values(cells))), " "))
-	return s.shards.UpdateSetting(ctx, 0, nil, revokedCellsKeyPrefix+node.String(), func([]byte) ([]byte, error) { return value, nil })
 }
 
 // listRevokedCells returns the cells of the agents that are revoked. An agent whose cells are not on record is taken to have the name of its cell.

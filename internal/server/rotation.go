@@ -21,6 +21,8 @@ import (
 type renewalLog struct {
 	mutex  sync.Mutex
 	byNode map[string]*serverpb.Renewal
+	// unrecorded has the entries with cells that shard 0 may lack.
+	unrecorded map[*serverpb.Renewal]bool
 }
 
 // record notes a check. isCurrent means that the node's credentials agree with current.
@@ -46,9 +48,24 @@ func (l *renewalLog) recordContact(node pki.Identity) {
 // storeRenewal requires the mutex.
 func (l *renewalLog) storeRenewal(renewal *serverpb.Renewal) {
 	if l.byNode == nil {
-		l.byNode = map[string]*serverpb.Renewal{}
+		l.byNode, l.unrecorded = map[string]*serverpb.Renewal{}, map[*serverpb.Renewal]bool{}
+	}
+	if !slices.Equal(l.byNode[renewal.Node].GetCells(), renewal.Cells) {
+		l.unrecorded[renewal] = true
 	}
 	l.byNode[renewal.Node] = renewal
+}
+
+func (l *renewalLog) listUnrecorded() []*serverpb.Renewal {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.Collect(maps.Keys(l.unrecorded))
+}
+
+func (l *renewalLog) markRecorded(renewal *serverpb.Renewal) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	delete(l.unrecorded, renewal)
 }
 
 func (l *renewalLog) list() []*serverpb.Renewal {

@@ -164,6 +164,7 @@ func Start(config Config) (*Server, error) {
 	s.startLoop(directoryRepairInterval, s.repairDirectoryCopies)
 	s.startLoop(directoryRepairInterval, s.newClusterService().repeatLostRemovals)
 	s.startLoop(directoryRefreshInterval, s.renewOwnCredentials)
+	s.startLoop(directoryRefreshInterval, s.recordNewAgents)
 	s.startLoop(directoryRefreshInterval, (&submission.SlotMover{Router: s.submissions, IsLeader: s.leadsFirstShard, EndMove: s.endSlotMove, Logger: s.logger}).CopyRequestIDs)
 	s.startLoop(directoryRefreshInterval, s.upgradeCluster)
 	s.startLoop(directoryRefreshInterval, s.extendLatePointers)
