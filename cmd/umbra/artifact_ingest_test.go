@@ -40,6 +40,8 @@ func TestIngestSurvivesAbsentServersAndAnAgentsCrash(t *testing.T) {
 	expectCommand(t, ingest+path, 0, "Staged scene")
 	agent.Kill()
 	require.NoError(t, os.Remove(path))
+	entryPath, savedEntryPath := string(require.Value(spool.ListEntries(agent.DataDirectory, "p1-c1"))[0]), filepath.Join(agent.DataDirectory, "saved-entry")
+	require.NoError(t, os.CopyFS(savedEntryPath, os.DirFS(entryPath)))
 	require.NoError(t, agent.Start(t.Context()))
 	require.NoError(t, server.Start(t.Context()))
 	require.WaitUntil(t, "the spool is empty", func() bool { return len(require.Value(spool.ListEntries(agent.DataDirectory, "p1-c1"))) == 0 })
@@ -64,6 +66,17 @@ func TestIngestSurvivesAbsentServersAndAnAgentsCrash(t *testing.T) {
 	if len(entries) != 1 || string(require.Value(os.ReadFile(entries[0].GetContentPath()))) != "other" {
 		t.Errorf("spool = %v, expected the refused file", entries)
 	}
+	require.NoError(t, entries[0].Remove())
+
+	// The agent of this entry has missed the last response of its ingest.
+	expectCommand(t, "artifact delete scene", 0)
+	require.NoError(t, os.Rename(savedEntryPath, entryPath))
+	require.NoError(t, spool.Entry(entryPath).Wait(t.Context()))
+	if artifact := getArtifact("scene"); artifact != nil {
+		t.Errorf("artifact = %v, expected it to stay deleted", artifact)
+	}
+	expectCommand(t, ingest+"--wait "+downloaded, 0, "COMPLETE")
+
 	expectCommand(t, ingest+"--label "+strings.Repeat("k", 1000)+"=v "+downloaded, exitUsage, "labels")
 	expectCommand(t, "artifact ingest --agent-dir "+t.TempDir()+" "+downloaded, exitUsage, "not the data directory of an agent")
 }

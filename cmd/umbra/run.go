@@ -63,6 +63,9 @@ has 100W besides the draw of its devices, for 10m, with a day to spare before th
 			return newUsageError("expected exactly one task, with a command; use 'umbra task submit' for others")
 		}
 		request := requests[0]
+		if err := checkOutputDirectories(request.Spec.OutputPaths); err != nil {
+			return err
+		}
 		if hasDefaultPower {
 			if err := addDevicePower(command.Context(), cluster, request.Spec); err != nil {
 				return err
@@ -127,6 +130,28 @@ func submitDespiteInterrupt(ctx context.Context, command *cobra.Command, cluster
 		fmt.Fprintf(command.ErrOrStderr(), "umbra: task %q may yet be submitted: %s\n", request.RequestID, describeError(err))
 	}
 	return nil, markUnsafeRetry(requests, err)
+}
+
+// checkOutputDirectories fails if downloadAsNewFiles would refuse the directory of one of patterns, as it does a symlink that leaves the present directory.
+func checkOutputDirectories(patterns []string) error {
+	if len(patterns) == 0 {
+		return nil
+	}
+	root, err := os.OpenRoot(".")
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	for _, pattern := range patterns {
+		directory := filepath.Dir(pattern)
+		if info, err := os.Stat(pattern); err == nil && info.IsDir() { // A symlink to a file is replaced.
+			directory = pattern
+		}
+		if _, err := root.Stat(directory); filepath.IsLocal(pattern) && err != nil && !errors.Is(err, os.ErrNotExist) {
+			return newUsageError("--output %s cannot be downloaded: %v; a symlink on its path must be relative, and stay inside the present directory", pattern, err)
+		}
+	}
+	return nil
 }
 
 // downloadAsNewFiles writes a task's outputs to the present directory. A file that already has the right

@@ -144,6 +144,17 @@ func TestRunBehavesLikeLocalCommand(t *testing.T) {
 			t.Errorf("modification time = %v, expected that of the download", modTime)
 		}
 	})
+	t.Run("output behind an escaping symlink is refused before the job runs", func(t *testing.T) {
+		t.Chdir(t.TempDir())
+		require.NoError(t, errors.Join(os.Symlink(t.TempDir(), "build"), os.Mkdir("local", 0o700), os.Symlink("local", "inside")))
+
+		for _, output := range []string{"build/x", "build", "build/*/x"} {
+			expectCommand(t, "run --id escaping --output "+output+" -- true", exitUsage, "symlink")
+		}
+		if result := executeCommand(t, "", "run", "--id", "escaping", "--output", "inside/x", "--", "sh", "-c", "mkdir inside; touch inside/x"); result.exitCode != 0 {
+			t.Errorf("result = %+v, expected a success", result)
+		}
+	})
 	t.Run("tenant defaults", func(t *testing.T) {
 		getSpec := func(id string, flags ...string) *umbrav1.TaskSpec {
 			expectCommand(t, fmt.Sprintf("run --id %s %s -- true", id, strings.Join(flags, " ")), 0, "")

@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -100,6 +101,7 @@ func (c *cell) ingestEntry(ctx context.Context, entry spool.Entry) error {
 	if err != nil {
 		return err
 	}
+	ctx = metadata.AppendToOutgoingContext(ctx, spool.IngestIDHeader, request.IngestID)
 	service, token := umbrav1.NewArtifactServiceClient(s.connection.Load()), client.NewTokenOption(request.Token)
 	created, err := service.CreateArtifact(ctx, &umbrav1.CreateArtifactRequest{
 		Tenant: request.Tenant, Name: request.Name, SizeBytes: request.SizeBytes, Sha256: request.SHA256, IsDirectory: request.IsDirectory, Labels: request.Labels,

@@ -5,17 +5,20 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
 	"golang.org/x/sys/unix"
 
+	"github.com/kobalt-orbital/umbra/internal/base/cpulimit"
 	"github.com/kobalt-orbital/umbra/internal/base/filetree"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
@@ -174,6 +177,21 @@ func TestSparseFileCostsItsData(t *testing.T) {
 	}
 	if snapshot, record := captureAndRestore(t, source); snapshot.State.Bytes != pageCount*minChunkSize || len(record) > 64*pageCount {
 		t.Errorf("%d pages are stored as %d bytes, with a record of %d", pageCount, snapshot.State.Bytes, len(record))
+	}
+}
+
+func TestReadingHolesWaitsForCPUTime(t *testing.T) {
+	const holeMiB = 16
+	file := &entry{}
+	file.size = holeMiB << 20
+	var admissionCount atomic.Int64
+	cpulimit.Process.SetRate(func() float64 { admissionCount.Add(1); return 1000 })
+	defer cpulimit.Process.SetRate(func() float64 { return 1000 })
+
+	require.NoError(t, (&storedTree{}).copyFile(t.Context(), file, 0, io.Discard))
+
+	if count := admissionCount.Load(); count < holeMiB {
+		t.Errorf("the limiter was asked %d times, expected once for each of %d MiB", count, holeMiB)
 	}
 }
 

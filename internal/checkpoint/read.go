@@ -7,6 +7,8 @@ import (
 	"io"
 	"iter"
 	"strings"
+
+	"github.com/kobalt-orbital/umbra/internal/base/cpulimit"
 )
 
 // FileInfo describes a regular file of a tree.
@@ -144,6 +146,7 @@ func (t *storedTree) readRange(file *entry, offset int64) ([]byte, error) {
 		}
 	}
 	data := t.scratch.resize(int(min(holeEnd-offset, blockBytes)))
+	cpulimit.Process.Wait(len(data)) // A reader may hash a terabyte of holes without sending any.
 	clear(data)
 	return data, nil
 }

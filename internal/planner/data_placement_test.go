@@ -64,12 +64,51 @@ func TestPlatformOnlyArtifactIsRepairedOnItsPlatform(t *testing.T) {
 func TestPlatformOnlyIngestIsRefusedIfItsNameHasHoldersElsewhere(t *testing.T) {
 	for _, first := range []*pb.CreateArtifact{{}, {OriginCell: "p0-c0", PlatformOnly: true}} {
 		s := newTestShard(t, 3, 4)
-		newCommand := func(create *pb.CreateArtifact) *pb.Command {
-			create.SizeBytes, create.Digest = 1000, "digest"
-			return &pb.Command{Kind: &pb.Command_Artifact{Artifact: &pb.ArtifactCommand{Tenant: "default", Name: "raw", Kind: &pb.ArtifactCommand_Create{Create: create}}}}
-		}
-		s.execute(newCommand(first))
+		s.execute(newRawCreation(first))
 
-		s.expectRefusal(newCommand(&pb.CreateArtifact{OriginCell: "p1-c2", PlatformOnly: true}), pb.Refusal_REFUSAL_ALREADY_EXISTS, "other platforms")
+		s.expectRefusal(newRawCreation(&pb.CreateArtifact{OriginCell: "p1-c2", PlatformOnly: true}), pb.Refusal_REFUSAL_ALREADY_EXISTS, "other platforms")
 	}
+}
+
+func TestPlainUploadReplacesAPlatformOnlyArtifactWithoutCopies(t *testing.T) {
+	s := newTestShard(t, 3, 4)
+	old := s.execute(newRawCreation(&pb.CreateArtifact{OriginCell: "p1-c2", PlatformOnly: true})).Object
+	s.execute(newRawCommit(old.Replicas, 0))
+	s.expectRefusal(newRawCreation(&pb.CreateArtifact{}), pb.Refusal_REFUSAL_ALREADY_EXISTS, "only")
+	for _, replica := range old.Replicas {
+		loss := &pb.CopyReport{ObjectId: old.Id, Grant: replica.Grant, Sequence: 1}
+		s.execute(&pb.Command{Kind: &pb.Command_Report{Report: &pb.Report{Cell: replica.Cell, Kind: &pb.Report_Copy{Copy: loss}}}})
+	}
+
+	if object := s.execute(newRawCreation(&pb.CreateArtifact{})).Object; object.Content != nil || object.HomePlatform != "" {
+		t.Errorf("artifact = %v, expected an incomplete one for the whole fleet", object)
+	}
+}
+
+func TestRefusedCommitOfAnIngestIsNotRecordedAsItsOutcome(t *testing.T) {
+	const callID = 7
+	s := newTestShard(t, 3, 4)
+	s.expectRefusal(newRawCommit(nil, callID), pb.Refusal_REFUSAL_NOT_FOUND, "does not exist")
+	old := s.execute(newRawCreation(&pb.CreateArtifact{})).Object
+	s.execute(&pb.Command{Kind: &pb.Command_FenceCell{FenceCell: old.Replicas[2].Cell}})
+	s.expectRefusal(newRawCommit(nil, callID), pb.Refusal_REFUSAL_INSUFFICIENT_COPIES, "copies")
+
+	result := s.execute(newRawCommit(s.state.Object(old.Id).Replicas, callID))
+
+	if result.Object.GetContent() == nil || !s.execute(newRawCommit(nil, callID)).Repeated {
+		t.Errorf("result = %v, expected a complete artifact, and a record of the call", result)
+	}
+}
+
+func newRawCreation(create *pb.CreateArtifact) *pb.Command {
+	create.SizeBytes, create.Digest = 1000, "digest"
+	return &pb.Command{Kind: &pb.Command_Artifact{Artifact: &pb.ArtifactCommand{Tenant: "default", Name: "raw", Kind: &pb.ArtifactCommand_Create{Create: create}}}}
+}
+
+func newRawCommit(holders []*pb.Replica, callID uint64) *pb.Command {
+	commit := &pb.CommitArtifact{Content: &pb.Content{Sequence: 1, ResultTree: []byte("tree"), ResultBytes: 1000}}
+	for _, replica := range holders {
+		commit.Receipts = append(commit.Receipts, &pb.Receipt{Cell: replica.Cell, Grant: replica.Grant})
+	}
+	return &pb.Command{Kind: &pb.Command_Artifact{Artifact: &pb.ArtifactCommand{Tenant: "default", Name: "raw", CallId: callID, Kind: &pb.ArtifactCommand_Commit{Commit: commit}}}}
 }

@@ -119,6 +119,11 @@ func (s *artifactService) CreateArtifact(ctx context.Context, request *umbrav1.C
 		IsDirectory: request.IsDirectory, SizeBytes: request.SizeBytes, Digest: hex.EncodeToString(digest), Labels: labels,
 		OriginCell: request.OriginCell, PlatformOnly: request.PlatformOnly,
 	}
+	if isDeleted, err := s.isIngestDeleted(ctx, key); err != nil {
+		return nil, err
+	} else if isDeleted {
+		return &umbrav1.CreateArtifactResponse{Artifact: &umbrav1.Artifact{Name: key.Name, SizeBytes: request.SizeBytes, Sha256: create.Digest, Complete: true}}, nil
+	}
 	object, err := s.changeArtifact(ctx, key, &ledgerpb.ArtifactCommand{CallId: deriveCallID(ctx, key.Name), Kind: &ledgerpb.ArtifactCommand_Create{Create: create}}, newArtifactAudit(ctx, key))
 	if err != nil {
 		return nil, err
@@ -153,7 +158,7 @@ func (s *artifactService) UploadArtifact(ctx context.Context, request *umbrav1.U
 		nextOffset = result.StagedBytes
 		if err == nil && result.Tree.Exists() {
 			if measurement := s.awaitMeasurement(ctx, object); !measurement.IsPending {
-				record, err = s.changeArtifact(ctx, key, newCommitCommand(result, measurement), nil)
+				record, err = s.commitUpload(ctx, key, newCommitCommand(result, measurement))
 			}
 		}
 		if err != nil {

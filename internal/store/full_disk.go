@@ -40,6 +40,28 @@ func (r retryingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 	return &retryingFile{File: file, store: r.store}, nil
 }
 
+func (r retryingFS) OpenDir(path string) (vfs.File, error) {
+	directory, err := r.FS.OpenDir(path)
+	if err != nil {
+		return nil, err
+	}
+	return retryingDirectory{directory, r.store}, nil
+}
+
+// retryingDirectory repeats a bare sync. A file system keeps a directory's changes until they are durable, unlike a file's pages.
+type retryingDirectory struct {
+	vfs.File
+	store *Store
+}
+
+func (d retryingDirectory) Sync() error {
+	err := d.File.Sync()
+	for d.store.waitForRetry(err) {
+		err = d.File.Sync()
+	}
+	return err
+}
+
 func (f *retryingFile) Write(data []byte) (byteCount int, err error) {
 	f.unsynced = append(f.unsynced, data...)
 	for {

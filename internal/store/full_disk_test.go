@@ -57,6 +57,27 @@ func TestFailedSyncOfTheManifestIsWrittenAgain(t *testing.T) {
 	}
 }
 
+func TestFailedSyncOfTheDirectoryIsRepeated(t *testing.T) {
+	fs := vfs.NewMem()
+	var failureCount atomic.Int64
+	fullFS := errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if info, err := fs.Stat(operation.Path); operation.Kind == errorfs.OpFileSync && err == nil && info.IsDir() && failureCount.Add(1)%2 == 1 {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	openFixture(t, Config{FS: fs}).close()
+	f := openFixture(t, Config{FS: fullFS})
+	f.putTask("a", "task", pending)
+
+	err := f.Flush()
+
+	f.close()
+	if task := openFixture(t, Config{FS: fs}).findTask("a", "task"); err != nil || task == nil || failureCount.Load() == 0 {
+		t.Errorf("task = %v and error = %v after %d syncs of the directory, expected the task", task, err, failureCount.Load())
+	}
+}
+
 func TestCloseDoesNotWaitForDiskSpace(t *testing.T) {
 	fullFS := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileWrite && strings.HasSuffix(operation.Path, ".sst") {

@@ -16,7 +16,7 @@ const (
 	// The feed is first, so that no file of other tables spans the range that exciseFeed removes.
 	tableFeed          = 'W' // last sequence -> Batch
 	tableArtifacts     = 'a' // tenant, name -> object id
-	tableSpecs         = 'b' // task id -> a large Spec, which the task's other rows and the feed may omit; task id, revision -> the Amendment that held before it
+	tableSpecs         = 'b' // task id -> a large Spec, which the task's other rows and the feed may omit; task id, revision -> the Amendment that held before it; task id, dependencyRowOffset + revision -> likewise, the Pipeline
 	tableCells         = 'c' // name -> Cell
 	tableDecisions     = 'd' // task id, version -> a superseded Decision
 	tableShortTasks    = 'e' // task id -> a Task that finished while it was unflushed

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -12,7 +13,10 @@ import (
 
 // The records of a task may omit a large spec, which then has a row in tableSpecs.
 // That row has the last spec. Each amendment has a further row with the values that it replaced, which the earlier records get.
+// So has each change of a stage's blockers or failed dependencies.
 const (
+	// dependencyRowOffset is added to the revision in the key of a row with replaced dependencies, which thus follows those of the amendments.
+	dependencyRowOffset = 1 << 63
 	// InlineFormatVersion is the version of a batch, and of a store, in which every task has its spec.
 	// A store keeps it until it gets a batch of FormatVersion, so that release 0.1.0 can install its snapshots.
 	InlineFormatVersion = 1
@@ -82,8 +86,8 @@ func (s *Store) addSpec(w *writer, batch specBatch, old, task *ledgerpb.Task, is
 	if err != nil || !isRevised && hasRow {
 		return err
 	}
-	if task.Spec.Original != nil {
-		if err := s.addAmendment(batch, task); err != nil {
+	if task.Spec.Original != nil || hasRevisedDependencies(task.Spec) {
+		if err := s.addReplacedValues(batch, task); err != nil {
 			return err
 		}
 	}
@@ -91,21 +95,54 @@ func (s *Store) addSpec(w *writer, batch specBatch, old, task *ledgerpb.Task, is
 	return nil
 }
 
-// addAmendment saves the values of the stored spec, which the task's record is about to replace.
-func (s *Store) addAmendment(batch specBatch, task *ledgerpb.Task) error {
-	key, replaced := makeNumberKey(tableSpecs, task.Id, task.Revision), batch.specs[task.Id]
-	// After a crash, the log may repeat a record whose spec is already stored.
-	if isRepeated, err := s.readRecordFrom(batch.Batch, key, &ledgerpb.Amendment{}); isRepeated || err != nil {
-		return err
-	}
+func hasRevisedDependencies(spec *ledgerpb.Spec) bool {
+	return spec.Revision > 0 && ledger.HasDependencies(spec)
+}
+
+// addReplacedValues saves the values of the stored spec, which the task's record is about to replace.
+func (s *Store) addReplacedValues(batch specBatch, task *ledgerpb.Task) error {
+	replaced := batch.specs[task.Id]
 	if replaced == nil {
 		replaced = &ledgerpb.Spec{}
 		if found, err := s.readRecord(makeNumberKey(tableSpecs, task.Id), replaced); !found {
 			return err
 		}
 	}
+	// After a crash, the log may repeat a record whose spec is already stored.
+	if state := getDependencyState(replaced); replaced.Revision < task.Spec.Revision && !proto.Equal(state, getDependencyState(task.Spec)) {
+		encoded, err := state.MarshalVT()
+		if err := errors.Join(err, batch.Set(makeNumberKey(tableSpecs, task.Id, dependencyRowOffset+task.Revision), encoded, nil)); err != nil {
+			return err
+		}
+	}
+	key := makeNumberKey(tableSpecs, task.Id, task.Revision)
+	if isRepeated, err := s.readRecordFrom(batch.Batch, key, &ledgerpb.Amendment{}); isRepeated || err != nil || task.Spec.Original == nil {
+		return err
+	}
 	encoded, err := ledger.GetAmendment(replaced).MarshalVT()
 	return errors.Join(err, batch.Set(key, encoded, nil))
+}
+
+// getDependencyState returns the part of spec.Pipeline that the planner changes.
+func getDependencyState(spec *ledgerpb.Spec) *ledgerpb.Pipeline {
+	return &ledgerpb.Pipeline{
+		BlockerIds: spec.Pipeline.GetBlockerIds(), Tolerance: &ledgerpb.FailureTolerance{FailedRequestIds: spec.Pipeline.GetTolerance().GetFailedRequestIds()},
+	}
+}
+
+// undoLaterDependencies gives the spec that restoreSpec has read the blockers and failed dependencies of the task's revision.
+func (s *Store) undoLaterDependencies(task *ledgerpb.Task) error {
+	spec := task.Spec
+	if !hasRevisedDependencies(spec) {
+		return nil
+	}
+	return s.scanRows(makeNumberKey(tableSpecs, task.Id), makeNumberKey(tableSpecs, task.Id, dependencyRowOffset+task.Revision+1), func(key, value []byte) (bool, error) {
+		replaced := &ledgerpb.Pipeline{}
+		err := s.decodeRecord(key, value, replaced)
+		spec.Inputs, spec.Pipeline.BlockerIds = ledger.ListSubmittedInputs(spec), replaced.BlockerIds
+		ledger.SetFailedDependencies(spec, replaced.Tolerance.GetFailedRequestIds())
+		return false, err
+	})
 }
 
 // undoLaterAmendments gives the spec that restoreSpec has read the values that held in the task's revision.
@@ -114,6 +151,9 @@ func (s *Store) undoLaterAmendments(task *ledgerpb.Task) error {
 		return nil
 	}
 	return s.scanRows(makeNumberKey(tableSpecs, task.Id), makeNumberKey(tableSpecs, task.Id, task.Revision+1), func(key, value []byte) (bool, error) {
+		if parseLastNumber(key) >= dependencyRowOffset {
+			return false, nil
+		}
 		if len(value) == 0 {
 			return false, fmt.Errorf("the spec of revision %d of task %d was discarded before the upgrade: %w", task.Revision, task.Id, ErrCursorExpired)
 		}
@@ -133,7 +173,7 @@ func (s *Store) restoreSpec(task *ledgerpb.Task) (*ledgerpb.Task, error) {
 	if found, err := s.readRecord(makeNumberKey(tableSpecs, task.Id), task.Spec); !found {
 		return nil, err
 	}
-	return task, s.undoLaterAmendments(task)
+	return task, errors.Join(s.undoLaterAmendments(task), s.undoLaterDependencies(task))
 }
 
 // restoreLiveSpecs is restoreSpec for tasks that cannot have expired.

@@ -130,12 +130,13 @@ func TestFeedHasTheFailedDependenciesOfEachRevision(t *testing.T) {
 	f := openFixture(t, config)
 	task := &ledgerpb.Task{Id: 1, Tenant: "a", RequestId: "stage", Status: pending, Decision: &ledgerpb.Decision{Version: 1}, Spec: &ledgerpb.Spec{
 		Exec:     &umbrav1.ExecJob{Command: []string{strings.Repeat("x", ledger.MaxInlineSpecBytes)}},
+		Inputs:   []*ledgerpb.Input{{Task: "tile0", TaskId: 8}},
 		Pipeline: &ledgerpb.Pipeline{DependsOn: []string{"tile0", "tile1"}, BlockerIds: []uint64{8, 9}, Tolerance: &ledgerpb.FailureTolerance{MaxFailedCount: 1}},
 	}}
-	const revisionCount = 3
+	const revisionCount = 4
 	for range revisionCount {
 		task = ledger.CopyMessage(task)
-		if task.Revision++; task.Revision == revisionCount {
+		if task.Revision++; task.Revision == 3 {
 			spec := ledger.ReviseSpec(task)
 			spec.Pipeline = &ledgerpb.Pipeline{DependsOn: spec.Pipeline.DependsOn, Tolerance: spec.Pipeline.Tolerance}
 			ledger.SetFailedDependencies(spec, []string{"tile0"})
@@ -147,17 +148,16 @@ func TestFeedHasTheFailedDependenciesOfEachRevision(t *testing.T) {
 	f.close()
 	f = openFixture(t, config)
 
-	var failedCounts []int
-	for len(failedCounts) < revisionCount {
-		for _, transaction := range require.Value(f.ReadFeed(t.Context(), uint64(len(failedCounts)))) {
-			require.Value(f.RestoreSpec(transaction.Tasks[0]))
-			failedCounts = append(failedCounts, len(transaction.Tasks[0].Spec.Pipeline.Tolerance.FailedRequestIds))
+	var states []string
+	for len(states) < revisionCount {
+		for _, transaction := range require.Value(f.ReadFeed(t.Context(), uint64(len(states)))) {
+			task := transaction.Tasks[0]
+			require.Value(f.RestoreSpec(task))
+			states = append(states, fmt.Sprint(task.Spec.Pipeline.BlockerIds, task.Spec.Pipeline.Tolerance.FailedRequestIds, len(task.Spec.Inputs)))
 		}
 	}
 
-	var violation error
-	if expected := []int{0, 0, 1}; !slices.Equal(failedCounts, expected) {
-		violation = fmt.Errorf("failed dependencies by revision = %v, expected %v", failedCounts, expected)
+	if expected := []string{"[8 9] [] 1", "[8 9] [] 1", "[] [tile0] 0", "[] [tile0] 0"}; !slices.Equal(states, expected) {
+		t.Errorf("blockers, failed dependencies and number of inputs by revision = %q, expected %q", states, expected)
 	}
-	require.ExpectedFailure(t, "replay-shows-later-dependencies", violation)
 }

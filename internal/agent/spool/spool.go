@@ -7,6 +7,7 @@ package spool
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -32,6 +33,9 @@ const (
 	maxPartialAge = 7 * 24 * time.Hour
 )
 
+// IngestIDHeader is the request header that all calls for one Add share, so that its artifact is completed at most once.
+const IngestIDHeader = "umbra-ingest-id"
+
 // Request describes the artifact that an entry becomes.
 type Request struct {
 	// Token is the tenant's, or an operator's. The agent creates the artifact with it, and has no such right of its own.
@@ -45,6 +49,8 @@ type Request struct {
 	Version   int    `json:"version"`
 	SizeBytes int64  `json:"size_bytes"`
 	SHA256    string `json:"sha256"`
+	// IngestID is the value of IngestIDHeader. It is empty in an entry of an earlier release.
+	IngestID string `json:"ingest_id,omitempty"`
 }
 
 // Entry is the path of an entry's directory.
@@ -90,6 +96,7 @@ func Add(dataDirectory, cell string, request *Request, content io.Reader) (Entry
 	if err := writeContent(filepath.Join(partial, contentFileName), request, content); err != nil {
 		return "", err
 	}
+	request.IngestID = rand.Text()
 	encoded, _ := json.Marshal(request) // It has no type that could fail.
 	if err := durable.WriteFile(filepath.Join(partial, requestFileName), encoded, 0o600); err != nil {
 		return "", err

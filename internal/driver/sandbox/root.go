@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 
+	securejoin "github.com/cyphar/filepath-securejoin"
 	"golang.org/x/sys/unix"
 
 	"github.com/kobalt-orbital/umbra/internal/driver/cgroup"
@@ -104,16 +105,20 @@ func listRootEntries(spec Spec) (map[string]rootEntry, error) {
 	return entries, errors.Join(addRootChildren(entries, spec.RootDirectory, "/"), addRootChildren(entries, spec.RootDirectory, "/etc"))
 }
 
-// addRootChildren adds the content of directory, a path within root. It follows no symlink, which would resolve on the host.
+// addRootChildren adds the content of directory, a path within root. If that is a symlink, it resolves within root, and never on the host.
 func addRootChildren(entries map[string]rootEntry, root, directory string) error {
-	if info, err := os.Lstat(root + directory); directory != "/" && (err != nil || !info.IsDir()) {
+	root = filepath.Clean(root)
+	resolved, resolveErr := securejoin.SecureJoin(root, directory)
+	if info, err := os.Lstat(resolved); directory != "/" && (resolveErr != nil || err != nil || !info.IsDir()) {
 		return nil
 	}
-	children, err := os.ReadDir(root + directory)
+	children, err := os.ReadDir(resolved)
 	for _, child := range children {
 		path := filepath.Join(directory, child.Name())
-		switch {
+		switch resolvedPath := filepath.Join("/", strings.TrimPrefix(resolved, root), child.Name()); {
 		case slices.Contains(reservedPaths, path):
+		case resolvedPath != path: // A relative symlink there needs its own directory.
+			entries[path] = rootEntry{source: resolvedPath, isSymlink: true}
 		case child.Type() == fs.ModeSymlink:
 			target, linkErr := os.Readlink(root + path)
 			entries[path], err = rootEntry{source: target, isSymlink: true}, errors.Join(err, linkErr)

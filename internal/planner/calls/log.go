@@ -109,7 +109,9 @@ func (l *Log) recordCall(now int64, command *ledgerpb.Command, key callKey, fini
 	}
 	result := execute()
 	needsRecord := l.committer.CallRecord != nil || isRefusalOnly && (result.Refusal == ledgerpb.Refusal_REFUSAL_NOT_FOUND || command.GetRefuse() != ledgerpb.Refusal_REFUSAL_NONE)
-	if needsRecord && isFinalOutcome(result.Refusal) {
+	// The commit of an artifact is attempted until it succeeds, if need be for a new generation.
+	isRefusedCommit := command.GetArtifact().GetCommit() != nil && result.Refusal != ledgerpb.Refusal_REFUSAL_NONE
+	if needsRecord && isFinalOutcome(result.Refusal) && !isRefusedCommit {
 		// The command changed nothing, and must change nothing in a later state either.
 		l.committer.CallRecord, l.committer.Audit = l.appendCallRecord(now, key, pages, result.Refusal), nil
 		result = l.committer.CommitResult(l.committer.NewTransaction(now), result)

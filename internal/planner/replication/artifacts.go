@@ -48,6 +48,7 @@ func (m *Manager) ChangeArtifact(now int64, command *ledgerpb.ArtifactCommand) *
 		if !ledger.HasData(kind.Commit.Content) || kind.Commit.Content.Sequence == 0 ||
 			m.acknowledgeContent(object, kind.Commit.Content, kind.Commit.Receipts, nil) == nil {
 			if planned := m.planUploadReplicas(now, old); planned != old {
+				m.committer.CallRecord = nil // This transaction is not the call's effect.
 				m.commitObject(now, planned)
 			}
 			return commit.Refuse(ledgerpb.Refusal_REFUSAL_INSUFFICIENT_COPIES, "artifact %q lacks the required copies", command.Name)
@@ -128,7 +129,7 @@ func (m *Manager) createArtifact(now int64, command *ledgerpb.ArtifactCommand, e
 		if len(create.Labels) > 0 && !maps.Equal(ledger.ToLabelMap(existing.Labels), ledger.ToLabelMap(create.Labels)) {
 			return commit.Refuse(ledgerpb.Refusal_REFUSAL_ALREADY_EXISTS, "artifact %q exists with other labels", command.Name)
 		}
-		if existing.HomePlatform != "" && !create.PlatformOnly {
+		if existing.HomePlatform != "" && !create.PlatformOnly && !m.hasNoCopy(existing) {
 			return commit.Refuse(ledgerpb.Refusal_REFUSAL_ALREADY_EXISTS, "artifact %q exists with copies on platform %q only", command.Name, existing.HomePlatform)
 		}
 		// A complete artifact of the whole fleet is safer than the one that the call asks for. Any other would get its copies on the wrong platforms.
