@@ -829,3 +829,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A degraded cell took its finished results with it | [bug-evacuation-leaves-results](bug-evacuation-leaves-results.md) |
 | A job that continued on board lost its logs and its state at its deadline | [bug-claim-past-deadline-loses-logs](bug-claim-past-deadline-loses-logs.md) |
 | A stage stopped waiting for its result although it could not run again | [bug-restore-rejects-finished-stage](bug-restore-rejects-finished-stage.md) |
+| The example adapter never published an entry without a forecast to repeat | [bug-adapter-withholds-cut](bug-adapter-withholds-cut.md) |
+| One agent could use up all platform names | [bug-agent-exhausts-platforms](bug-agent-exhausts-platforms.md) |
+| A repeated ingest recreated a deleted artifact | [bug-repeated-ingest-undoes-deletion](bug-repeated-ingest-undoes-deletion.md) |
+| A resumed watch showed old revisions with later dependencies | [bug-replay-shows-later-dependencies](bug-replay-shows-later-dependencies.md) |
+| Reading the holes of a sparse output waited for no power | [bug-holes-escape-agent-power](bug-holes-escape-agent-power.md) |
+| An upload, an image and an output path that were mishandled | [bug-ordinary-inputs-refused](bug-ordinary-inputs-refused.md) |

@@ -17,4 +17,5 @@ and the next start replays the log. The test is `TestCloseDoesNotWaitForDiskSpac
 
 **A file system that reports the lack of space only at the sync,** as NFS or a thin volume may, still ended the process. A bare repetition of a failed sync would succeed without the data, since Linux marks its pages
 clean. The file therefore keeps its unsynced bytes, and writes them again before each repetition. The test, `TestFailedSyncOfTheManifestIsWrittenAgain`, injects the error; no such file system was tried.
-A failed sync of the directory still ends the process.
+A failed sync of the directory (`directory-sync-exits-server`) ended the process too, since Pebble panics when it moves its marker. That sync is now simply repeated: a directory's changes stay in the file system's
+journal until they are durable, and a journal that has failed fails every later sync. `TestFailedSyncOfTheDirectoryIsRepeated` injects that error.
