@@ -162,7 +162,7 @@ Without the factor of 100, a backplane has 750 kb/s, and handshakes and manifest
 | All 960 s at 2806f916, with 16 GB of swap | 5% | 0.085 | No finding until the host began to swap, at about 690 s. That stalled every disk, and the shard had no leader for 35 s. Then P1 was violated 227 times, P3 56 and P4 211. All 22 late publications ended after it. |
 | The first 600 s at 515a32d9 | 17% | 0.066, with most tasks unfinished | All held, and only cells with a fault were fenced. Evacuations saved 16 of 268 jobs, whose states needed two to four times the warning. |
 
-- The violations of P3 were [a bug](bug-disk-stall-discards-results.md). The one violation of P1 that was traced is `saturated-leader-delays-stop`.
+- The violations of P3 were [a bug](bug-disk-stall-discards-results.md). The one violation of P1 that was traced was [a late deferral](bug-saturated-leader-delays-stop.md).
 - The memory holds the jobs' states and the results that wait for a link: 50 MB a second, against 24 GB in all with fast links. The agents grew from 6 to 16 GB meanwhile. So the whole run needs about 80 GB.
 - Most of the 234,533 failed copies were dials that timed out. The simulator had about 16,000 descriptors throughout, which is its proxy's limit of 12 connections a cell. The machine refused more than 20,000 descriptors,
   so these runs cannot tell how much of the low goodput is that limit's.

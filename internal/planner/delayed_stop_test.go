@@ -55,3 +55,31 @@ func TestStoppedJobNearItsDeadlineIsDecidedAlthoughItsReportWaits(t *testing.T) 
 	_, _, violation := stopWithoutAnswer(t, 5*second)
 	require.ExpectedFailure(t, "saturated-leader-delays-stop", violation)
 }
+
+func TestStoppedJobIsDecidedAheadOfOverdueRetries(t *testing.T) {
+	d := newConfirmingDataPlane(t)
+	id := d.submitStoppableProgram(hour, true, func(spec *pb.Spec) { spec.Duration, spec.MaxDuration = 30*minute, 30*minute })
+	for index := range 1_000 {
+		d.submit(fmt.Sprint("p1-c", index%2), func(spec *pb.Spec) {
+			spec.Power, spec.MinPower, spec.Heat, spec.StateBytes, spec.Platforms = 3_000, 3_000, 3_000, 0, []string{"p1"}
+		})
+	}
+	d.publishSafetyShare("p1-c1")
+	d.publishSafetyShare("p1-c0")
+	skipTime := func(duration int64) {
+		d.now += duration
+		for cell := range d.state.Cells("") {
+			d.planner.RecordHeartbeat(d.now, cell.Record.Name)
+		}
+	}
+	skipTime(15 * minute) // As in an outage, after which the retry of every suspended job is due.
+	d.planner.Execute(d.now, d.newSafetyShareCommand("p0-c0"))
+	accepted := d.state.Task(id).Decision.Version
+
+	skipTime(3 * second)
+	d.planner.Tick(d.now)
+
+	if task := d.state.Task(id); !ledger.IsStopping(task) || task.Decision.Version == accepted {
+		t.Errorf("task = %v, expected a deferral while it awaits its StopReport", task)
+	}
+}

@@ -18,10 +18,14 @@ func (d *dataPlane) reportJobEnd(id uint64) {
 
 // publishSafetyShare leaves the cell's jobs no power.
 func (d *dataPlane) publishSafetyShare(cell string) {
+	d.execute(d.newSafetyShareCommand(cell), pb.Refusal_REFUSAL_NONE)
+}
+
+func (d *dataPlane) newSafetyShareCommand(cell string) *pb.Command {
 	telemetry := ledger.CopyMessage(d.state.Cell(cell).Record.Telemetry)
 	telemetry.Sequence, telemetry.PowerLimit = d.state.Sequence(), telemetry.SafetyPower
 	publication := &pb.Publication{Cell: cell, Platform: cell[:2], Telemetry: telemetry}
-	d.execute(&pb.Command{Kind: &pb.Command_Publish{Publish: &pb.PublishCommand{Publications: []*pb.Publication{publication}}}}, pb.Refusal_REFUSAL_NONE)
+	return &pb.Command{Kind: &pb.Command_Publish{Publish: &pb.PublishCommand{Publications: []*pb.Publication{publication}}}}
 }
 
 func TestJobThatHasEndedKeepsItsInstanceUntilItsExitIsReported(t *testing.T) {

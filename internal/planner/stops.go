@@ -37,9 +37,14 @@ const (
 	minDeferredStopSlack = 30_000
 )
 
+// mayDeferStop reports whether task has a pending stop and no decision for it, and could be deferred at the given time.
+func mayDeferStop(time int64, task *ledgerpb.Task) bool {
+	return ledger.IsStopping(task) && ledger.IsAccepting(task.Decision.Outcome) && time+minDeferredStopSlack <= task.Spec.Deadline
+}
+
 // deferStoppedTask reports whether it has committed or scheduled the deferral of old, which has a pending stop.
 func (p *Planner) deferStoppedTask(now int64, w *waiter, old *ledgerpb.Task) bool {
-	if !ledger.IsAccepting(old.Decision.Outcome) || !lifecycle.IsConnected(p.state, old.Cell) || now+minDeferredStopSlack > old.Spec.Deadline {
+	if !mayDeferStop(now, old) || !lifecycle.IsConnected(p.state, old.Cell) {
 		return false
 	}
 	p.setRetry(w, now+minRetryDelay)
