@@ -835,3 +835,6 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A resumed watch showed old revisions with later dependencies | [bug-replay-shows-later-dependencies](bug-replay-shows-later-dependencies.md) |
 | Reading the holes of a sparse output waited for no power | [bug-holes-escape-agent-power](bug-holes-escape-agent-power.md) |
 | An upload, an image and an output path that were mishandled | [bug-ordinary-inputs-refused](bug-ordinary-inputs-refused.md) |
+| The page misreported gaps, copies and schedules | [bug-dashboard-misreports-state](bug-dashboard-misreports-state.md) |
+| Three messages named a false cause | [bug-messages-misstate-cause](bug-messages-misstate-cause.md) |
+| The tutorials failed when they were pasted | [bug-tutorials-fail-when-pasted](bug-tutorials-fail-when-pasted.md) |

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -74,8 +76,9 @@ func resolveShape(command *cobra.Command, options *devcluster.Options) error {
 		return err
 	}
 	requestedValues := listShapeFlagValues(options.Shape)
-	for flag, storedValue := range listShapeFlagValues(stored) {
-		if command.Flags().Changed(flag) && requestedValues[flag] != storedValue {
+	storedValues := listShapeFlagValues(stored)
+	for _, flag := range slices.Sorted(maps.Keys(storedValues)) {
+		if storedValue := storedValues[flag]; command.Flags().Changed(flag) && requestedValues[flag] != storedValue {
 			return fmt.Errorf("--%s is %v, but the cluster in %s was created with %v", flag, requestedValues[flag], options.Directory, storedValue)
 		}
 	}
@@ -85,7 +88,7 @@ func resolveShape(command *cobra.Command, options *devcluster.Options) error {
 }
 
 func listShapeFlagValues(shape devcluster.Shape) map[string]any {
-	var orbits scenario.Orbits
+	orbits := scenario.Orbits{TimeScale: 1}
 	if shape.Fleet.Orbits != nil {
 		orbits = *shape.Fleet.Orbits
 	}

@@ -1,7 +1,7 @@
 package main
 
 import (
-	"cmp"
+	"context"
 	"fmt"
 	"strings"
 	"time"
@@ -83,7 +83,7 @@ func newScheduleCreateCommand() *cobra.Command {
 			request.Schedule.Tasks = append(request.Schedule.Tasks, scheduled)
 		}
 		response, err := cluster.Schedules.CreateSchedule(command.Context(), request)
-		return printSchedule(command, response.GetSchedule(), err)
+		return printSchedule(command, cluster, response.GetSchedule(), err)
 	})
 	return command
 }
@@ -93,7 +93,7 @@ func newScheduleGetCommand() *cobra.Command {
 		Use: "get NAME", Short: "Show a schedule and its last runs", Example: "  umbra schedule get nightly", Args: cobra.ExactArgs(1),
 		RunE: runConnected(connectAsTenant, func(command *cobra.Command, cluster *connection, arguments []string) error {
 			response, err := cluster.Schedules.GetSchedule(command.Context(), &umbrav1.GetScheduleRequest{Tenant: cluster.tenant, Name: arguments[0]})
-			return printSchedule(command, response.GetSchedule(), err)
+			return printSchedule(command, cluster, response.GetSchedule(), err)
 		}),
 	}
 }
@@ -107,11 +107,8 @@ func newScheduleListCommand() *cobra.Command {
 				return err
 			}
 			return printList(command, iterateSlice(response.Schedules), []any{"NAME", "TRIGGER", "NEXT", "RUNS", "SKIPPED", "LAST RESULT"}, func(schedule *umbrav1.Schedule) []any {
-				var lastResult string
-				if runs := schedule.RecentRuns; len(runs) > 0 {
-					lastResult = describeRunResult(runs[len(runs)-1])
-				}
-				return []any{schedule.Name, describeTrigger(schedule.Trigger), formatTime(schedule.NextTime), schedule.RunCount, schedule.SkippedCount, lastResult}
+				lastResult := describeLastRuns(command.Context(), cluster, schedule)
+				return []any{schedule.Name, describeTrigger(schedule.Trigger), formatTime(schedule.NextTime) + describeDelay(schedule), schedule.RunCount, schedule.SkippedCount, lastResult}
 			})
 		}),
 	}
@@ -137,20 +134,58 @@ func describeTrigger(trigger *umbrav1.Trigger) string {
 	return "each artifact with " + formatLabels(trigger.ArtifactLabels)
 }
 
-func describeRunResult(run *umbrav1.ScheduleRun) string {
-	if run.Skipped {
-		return "skipped"
+// describeDelay explains a next run that is in the past.
+func describeDelay(schedule *umbrav1.Schedule) string {
+	if schedule.Overlap == umbrav1.OverlapPolicy_OVERLAP_POLICY_WAIT && schedule.NextTime != nil && time.Since(schedule.NextTime.AsTime()) > time.Second {
+		return ", waits for the previous run"
 	}
-	return cmp.Or(run.Error, "submitted")
+	return ""
 }
 
-func printSchedule(command *cobra.Command, schedule *umbrav1.Schedule, err error) error {
+// submittedResult describes a run of which no task has failed so far.
+const submittedResult = "submitted"
+
+// describeRunResult reads the run's tasks, because the schedule records only their submission.
+func describeRunResult(ctx context.Context, cluster *connection, schedule *umbrav1.Schedule, run *umbrav1.ScheduleRun) string {
+	if run.Skipped {
+		return "skipped"
+	} else if run.Error != "" {
+		return run.Error
+	}
+	for task, err := range cluster.ListTasks(ctx, &umbrav1.TaskFilter{
+		Tenant: cluster.tenant, Labels: map[string]string{"schedule": schedule.Name, "run": run.Id},
+		States: []umbrav1.TaskState{umbrav1.TaskState_TASK_STATE_FAILED, umbrav1.TaskState_TASK_STATE_REJECTED},
+	}) {
+		if err != nil {
+			return "submitted; its tasks could not be read"
+		}
+		return task.RequestId + " " + strings.ToLower(formatEnum(task.State))
+	}
+	return submittedResult
+}
+
+// describeLastRuns adds the result of the previous run if that shows a problem, since the last may not have ended.
+func describeLastRuns(ctx context.Context, cluster *connection, schedule *umbrav1.Schedule) string {
+	runs := schedule.RecentRuns
+	if len(runs) == 0 {
+		return ""
+	}
+	result := describeRunResult(ctx, cluster, schedule, runs[len(runs)-1])
+	if len(runs) > 1 && result == submittedResult && !runs[len(runs)-2].Skipped {
+		if previous := describeRunResult(ctx, cluster, schedule, runs[len(runs)-2]); previous != submittedResult {
+			return result + "; previous run: " + previous
+		}
+	}
+	return result
+}
+
+func printSchedule(command *cobra.Command, cluster *connection, schedule *umbrav1.Schedule, err error) error {
 	return printResponse(command, schedule, err, func(rows *table) {
 		rows.addField("Schedule", schedule.Name)
 		rows.addField("Trigger", describeTrigger(schedule.Trigger))
 		rows.addField("Overlap", strings.ToLower(formatEnum(schedule.Overlap)))
 		rows.addField("Catch up", strings.ToLower(formatEnum(schedule.Trigger.CatchUp)))
-		rows.addField("Next run", formatTimeFrom(schedule.NextTime, time.Now()))
+		rows.addField("Next run", formatTimeFrom(schedule.NextTime, time.Now())+describeDelay(schedule))
 		if len(schedule.Tasks) > 0 {
 			rows.addField("Each run", formatCount(len(schedule.Tasks), "task"))
 		}
@@ -160,7 +195,7 @@ func printSchedule(command *cobra.Command, schedule *umbrav1.Schedule, err error
 			rows.addRow("RUN", "STARTED", "ARTIFACT", "RESULT")
 		}
 		for _, run := range schedule.RecentRuns {
-			rows.addRow(markEmptyValues([]any{run.Id, formatTime(run.StartedAt), run.Artifact, describeRunResult(run)})...)
+			rows.addRow(markEmptyValues([]any{run.Id, formatTime(run.StartedAt), run.Artifact, describeRunResult(command.Context(), cluster, schedule, run)})...)
 		}
 	})
 }

@@ -56,6 +56,11 @@ func TestArtifactsTriggerPipelineOnTwoShards(t *testing.T) {
 	expectCommand(t, create+"--deadline 1h -- false", exitFailure, "another definition")
 	expectCommand(t, create+"--deadline 1h --replace --overlap skip -- false", 0, "Overlap: skip")
 
+	expectCommand(t, "schedule create failing --on-artifact kind=bad --power 5W --duration 1s --deadline 1h -- false", 0)
+	upload("bad", "--label kind=bad")
+	waitForCommandText(t, "schedule list", " failed")
+	expectCommand(t, "schedule get failing", 0, " failed")
+
 	expectCommand(t, "cluster policy --webhook-origins https://Hooks.invalid:443", 0, "webhooks: https://hooks.invalid Retention")
 	expectCommand(t, "webhook create alerts https://hooks.invalid:444/events", exitFailure, "not allowed")
 	expectCommand(t, "webhook create alerts https://hooks.invalid/events --state running", exitUsage, "expected succeeded")

@@ -193,8 +193,10 @@ func waitForTasks(command *cobra.Command, cluster *connection, tasks []*umbrav1.
 		}
 		lastLine = line
 	}
-	finishedIDs := map[string]bool{}
+	distinctIDs := slices.Compact(slices.Sorted(slices.Values(listRequestIDs(tasks))))
+	seenIDs, finishedIDs := map[string]bool{}, map[string]bool{}
 	return cluster.WaitMany(command.Context(), cluster.tenant, listRequestIDs(tasks), func(task *umbrav1.Task) {
+		seenIDs[task.RequestId] = true
 		if client.IsFinished(task.State) {
 			finishedIDs[task.RequestId] = true
 		} else {
@@ -202,8 +204,8 @@ func waitForTasks(command *cobra.Command, cluster *connection, tasks []*umbrav1.
 		}
 		if len(tasks) == 1 {
 			printLine(task.RequestId + " " + describeStatus(task))
-		} else {
-			progress.Do(func() { printLine(fmt.Sprintf("%d of %d tasks finished", len(finishedIDs), len(tasks))) })
+		} else if len(seenIDs) == len(distinctIDs) {
+			progress.Do(func() { printLine(fmt.Sprintf("%d of %d tasks finished", len(finishedIDs), len(distinctIDs))) })
 		}
 	})
 }

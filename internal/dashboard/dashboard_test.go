@@ -102,6 +102,10 @@ func TestDashboardOfARunningCluster(t *testing.T) {
 	page.clickText("nav a", "Schedules")
 	page.waitForText("#lists", "@yearly (UTC)")
 	page.waitForText("#lists", "No webhook.")
+	if output, err := cluster.RunCommand(t, strings.Fields("schedule create oversized --tenant example --every 1s --power 9kW --duration 1s --deadline 1h --synthetic")...); err != nil {
+		t.Fatal(output, err)
+	}
+	page.waitForText("#lists", "rejected")
 	evaluate[any](page, "fetch('fleet.json', {headers: {Authorization: 'Bearer ' + sessionStorage['umbra-token']}}).then((response) => document.title = response.status)")
 	page.waitUntil("document.title === '403'")
 	// The page sets its clock by this header.

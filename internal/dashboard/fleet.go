@@ -106,7 +106,7 @@ func (h *fleetHandler) readSummary(ctx context.Context) ([]byte, error) {
 		"name", "platform", "state", "inEclipse", "safetyAlarm", "telemetryStale", "sensorLost", "missingCopyCount",
 		"powerLimitWatts", "reservedPowerWatts", "heatLimitWatts", "reservedHeatWatts", "jobCount", "moveCount",
 		"ratedPowerWatts", "ratedHeatWatts", "slowedJobCount", "cellRiskWattHours", "platformRiskWattHours", "safeToSwitchOff", "duplicateAgent",
-		"ground", "contactAt",
+		"ground", "contactAt", "outOfContact",
 	}}
 	var cells []*umbrav1.Cell
 	for request := (&umbrav1.ListCellsRequest{PageSize: 1000, IncludeJobs: true}); ; {
@@ -129,7 +129,7 @@ func (h *fleetHandler) readSummary(ctx context.Context) ([]byte, error) {
 			math.Round(cell.PowerLimitWatts), math.Round(cell.ReservedPowerWatts), math.Round(cell.HeatLimitWatts), math.Round(cell.ReservedHeatWatts),
 			cell.JobCount, cell.MoveCount, math.Round(cell.RatedPowerWatts), math.Round(cell.RatedHeatWatts), cell.SlowedJobCount,
 			float32(cell.CellRiskWattHours), float32(cell.PlatformRiskWattHours), cell.SafeToSwitchOff, cell.DuplicateAgent != "",
-			cell.Ground, 1000 * cell.OutOfContact.GetEnd().GetSeconds(),
+			cell.Ground, 1000 * cell.OutOfContact.GetEnd().GetSeconds(), cell.OutOfContact != nil,
 		})
 	}
 	return json.Marshal(summary)

@@ -163,3 +163,26 @@ func TestPageShowsWholeIDsTheEndOfALogAndAnActionInProgress(t *testing.T) {
 	page.waitForText("#progress", "In progress: Approve "+requestID)
 	page.saveScreenshot("progress")
 }
+
+func TestPanelStatesOnlyWhatIsKnownOfATask(t *testing.T) {
+	t.Parallel()
+	page := openStubbedPage(t)
+	page.overrides.Store("logs", "\x1b[1;31mred\x1b[0m text")
+	const cancelled = `{"tenant": "example", "requestId": "job", "state": "TASK_STATE_CANCELLED", "exitCode": -1, "requeueCount": 2,
+		"startedAt": "2100-01-01T11:00:00Z", "finishedAt": "2100-01-01T11:30:00Z", "neededBy": "2100-01-01T13:00:00Z",
+		"checkpoint": {"committedAt": "2100-01-01T11:20:00Z"}, "spec": {"group": "mosaic", "exec": {"command": ["true"]}}}`
+	page.overrides.Store("ListTasks", `{"tasks": [`+cancelled+`]}`)
+	page.overrides.Store("ExplainTask", `{"task": `+cancelled+`}`)
+	page.expectPresence(page.openRoute("view=tasks&tenant=example&task=job", "#details", "red text"), map[string]bool{
+		"Cancelled 30 min ago": true, "mosaic": true, "Needed by": true, "2 times": true, "Exit code": false,
+	})
+	page.expectPresence(page.openRoute("view=tasks&tenant=example&task=job", "#lists", "cancelled"), map[string]bool{"40 min ago": false})
+
+	page.overrides.Store("ExplainTask", `{"task": {"requestId": "paused", "state": "TASK_STATE_PENDING", "spec": {"deadline": "2100-01-01T14:00:00Z"}},
+		"outlook": {"outcome": "OUTCOME_DEFERRED", "window": {"start": "2100-01-01T13:00:00Z", "end": "2100-01-01T14:00:00Z"},
+		"suggestion": {"deadline": "2100-01-01T15:00:00.200Z"}}}`)
+	page.expectPresence(page.openRoute("view=tasks&tenant=example&task=paused", "#details", "not planned"), map[string]bool{"Finish": false, "15:00:01": true})
+
+	page.overrides.Store("ExplainTask", `{"task": {"requestId": "cut", "state": "TASK_STATE_SUSPENDED", "phase": "TASK_PHASE_EXECUTING", "spec": {"powerWatts": 400}}}`)
+	page.expectPresence(page.openRoute("view=tasks&tenant=example&task=cut", "#details", "0 W of 400 W"), map[string]bool{"executing": false})
+}

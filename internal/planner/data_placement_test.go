@@ -112,3 +112,16 @@ func newRawCommit(holders []*pb.Replica, callID uint64) *pb.Command {
 	}
 	return &pb.Command{Kind: &pb.Command_Artifact{Artifact: &pb.ArtifactCommand{Tenant: "default", Name: "raw", CallId: callID, Kind: &pb.ArtifactCommand_Commit{Commit: commit}}}}
 }
+
+func TestRefusedUploadNamesContactOrStorage(t *testing.T) {
+	s := newTestShard(t, 2, 2)
+	for cell := range s.state.Cells("") {
+		s.register(cell.Name, &pb.Agent{DiskId: 1, BootId: 2, StorageBytes: 10})
+	}
+	s.expectRefusal(newRawCreation(&pb.CreateArtifact{}), pb.Refusal_REFUSAL_EXHAUSTED, "free storage")
+
+	s.silentCells = map[string]bool{"p0-c0": true, "p0-c1": true, "p1-c0": true, "p1-c1": true}
+	s.advance(10 * second)
+
+	s.expectRefusal(newRawCreation(&pb.CreateArtifact{}), pb.Refusal_REFUSAL_EXHAUSTED, "in contact")
+}

@@ -52,6 +52,7 @@ func MatchRecord(filter *storepb.TaskFilter, task *ledgerpb.Task) bool {
 	return task != nil && (filter.Tenant == "" || filter.Tenant == task.Tenant) && task.Status != ledgerpb.Status_STATUS_FORWARDED &&
 		strings.HasPrefix(task.RequestId, filter.RequestIdPrefix) && strings.Contains(task.RequestId, filter.RequestIdSubstring) &&
 		(filter.Cell == "" || filter.Cell == task.Cell) && (!filter.HasMove || task.Move != nil) && (filter.SlowedAt == 0 || ledger.IsSlowed(task, filter.SlowedAt)) &&
+		(filter.UnpoweredAt == 0 || ledger.IsUnpowered(task, filter.UnpoweredAt)) &&
 		(len(filter.Statuses) == 0 || slices.Contains(filter.Statuses, task.Status)) &&
 		(len(filter.Outcomes) == 0 || slices.Contains(filter.Outcomes, task.Decision.GetOutcome())) &&
 		(len(filter.RequestIds) == 0 || slices.Contains(filter.RequestIds, task.RequestId))

@@ -62,7 +62,8 @@ type TaskServiceClient interface {
 	// ExplainTask evaluates what blocks a waiting task now.
 	ExplainTask(ctx context.Context, in *ExplainTaskRequest, opts ...grpc.CallOption) (*ExplainTaskResponse, error)
 	CancelTask(ctx context.Context, in *CancelTaskRequest, opts ...grpc.CallOption) (*CancelTaskResponse, error)
-	// CancelTasks cancels the matching tasks that exist when the call commits. None of them starts after that.
+	// CancelTasks cancels the matching tasks that exist when the call commits. None of them starts after that,
+	// except a job that was dispatched to a cell out of contact, which commits nothing.
 	CancelTasks(ctx context.Context, in *CancelTasksRequest, opts ...grpc.CallOption) (*CancelTasksResponse, error)
 	// UpdateTask changes an unfinished task, as its next decision. A change that would reject the task is refused.
 	UpdateTask(ctx context.Context, in *UpdateTaskRequest, opts ...grpc.CallOption) (*UpdateTaskResponse, error)
@@ -293,7 +294,8 @@ type TaskServiceServer interface {
 	// ExplainTask evaluates what blocks a waiting task now.
 	ExplainTask(context.Context, *ExplainTaskRequest) (*ExplainTaskResponse, error)
 	CancelTask(context.Context, *CancelTaskRequest) (*CancelTaskResponse, error)
-	// CancelTasks cancels the matching tasks that exist when the call commits. None of them starts after that.
+	// CancelTasks cancels the matching tasks that exist when the call commits. None of them starts after that,
+	// except a job that was dispatched to a cell out of contact, which commits nothing.
 	CancelTasks(context.Context, *CancelTasksRequest) (*CancelTasksResponse, error)
 	// UpdateTask changes an unfinished task, as its next decision. A change that would reject the task is refused.
 	UpdateTask(context.Context, *UpdateTaskRequest) (*UpdateTaskResponse, error)

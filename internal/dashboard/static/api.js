@@ -39,9 +39,10 @@ async function fetchResponse(path, options = {}) {
 
 const fetchJSON = async (path, options) => (await fetchResponse(path, options)).json();
 
-// Returns the last bytes of one of a task's logs.
+// Returns the last bytes of one of a task's logs, without a terminal's control sequences.
 export async function getLogTail(tenant, requestId, stream) {
-  return (await fetchResponse(`/v1/logs?${new URLSearchParams({ tenant, request_id: requestId, stream, tail: LOG_TAIL_BYTES })}`)).text();
+  const response = await fetchResponse(`/v1/logs?${new URLSearchParams({ tenant, request_id: requestId, stream, tail: LOG_TAIL_BYTES })}`);
+  return (await response.text()).replace(/\x1b\[[0-?]*[ -/]*[@-~]/g, "");
 }
 
 export function callMethod(method, request = {}) {

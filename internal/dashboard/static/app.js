@@ -135,10 +135,12 @@ async function loadDetails(route) {
     content = [createHeading(route.task ?? route.cell, createCloseLink()), createElement("p", { class: "error" }, error.message)];
   }
   return () => {
-    const panel = getElement("details"), details = content && subject;
+    const panel = getElement("details"), details = content && subject, hadFocus = panel.contains(document.activeElement);
     panel.hidden = !content;
     updateChildren(panel, content);
     if (details !== shownDetails) moveFocus(panel);
+    // The update has replaced the focused element, such as the button of an action that has taken effect.
+    else if (hadFocus && !panel.contains(document.activeElement)) panel.focus({ preventScroll: true });
     shownDetails = details;
   };
 }

@@ -35,6 +35,7 @@ export function describeConditions(cell) {
   return [
     cell.ground && "on the ground",
     getContactTime(cell) && `out of contact until ${formatClock(getContactTime(cell))}`,
+    cell.outOfContact && !getContactTime(cell) && "out of contact, and no contact is planned",
     cell.safeToSwitchOff && "safe to switch off",
     cell.safetyAlarm && "limit below the safety share",
     !cell.safetyAlarm && isShort(cell) && `short of ${[lacksPower(cell) && "power", lacksHeat(cell) && "heat"].filter(Boolean).join(" and ")}`,

@@ -57,5 +57,10 @@ export function createAttentionList({ cells }, route) {
   const affected = listCellsBySeverity(cells), first = route.page > 0 && route.page < affected.length ? Number(route.page) : 0, end = first + PAGE_CELL_COUNT;
   return createCard(
     createHeading("Cells that need attention", first > 0 && createLink({ page: "" }, "First page"), end < affected.length && createLink({ page: end }, "Next page")),
-    createTable(CELL_COLUMNS, affected.slice(first, end), "Every cell is ready, at its rated limits. Forecast cuts are not listed."));
+    createTable(CELL_COLUMNS, affected.slice(first, end), `${describeHealthyFleet(cells)} Forecast cuts are not listed.`));
+}
+
+function describeHealthyFleet(cells) {
+  const count = cells.filter(getContactTime).length;
+  return count > 0 ? `No cell needs attention. Out of contact as planned: ${formatQuantity(count, "cell")}.` : "Every cell is ready, at its rated limits.";
 }

@@ -18,9 +18,14 @@ export const formatWattHours = (wattHours) => formatScaled(wattHours, 10, "Wh");
 export const formatBytes = (byteCount) => formatScaled(byteCount, 1, "B");
 export const formatCount = (count) => Number(count ?? 0).toLocaleString("en");
 export const formatQuantity = (count, noun) => `${formatCount(count)} ${noun}${Number(count) === 1 ? "" : "s"}`;
-export const formatClock = (time) => `${new Date(time).toISOString().slice(11, 19)} UTC`;
 export const formatCommand = (words = []) => words.map((word) => (/^[\w@%+=:,./-]+$/.test(word) ? word : `'${word.replaceAll("'", "'\\''")}'`)).join(" ");
 export const formatBudget = (reservedWatts, limitWatts) => `${formatWatts(reservedWatts)} of ${formatWatts(limitWatts)}`;
+
+// The date is omitted if it is today's.
+export function formatClock(time) {
+  const [date, clock] = new Date(time).toISOString().split("T");
+  return `${new Date(getServerTime()).toISOString().startsWith(date) ? "" : `${date} `}${clock.slice(0, 8)} UTC`;
+}
 
 export function formatSeconds(value) {
   const seconds = Math.round(parseFloat(value ?? 0));

@@ -9,13 +9,12 @@ import {
 } from "./format.js";
 import {
   createApprovalButtons, createCellLink, createCloseLink, createStateBadge, describeGrant, describeRequest, describeResumption, describeWait, describeWindow,
-  isStarted, LIVE_STATES, needsApproval,
+  getCheckpoint, isStarted, isUnplanned, LIVE_STATES, needsApproval,
 } from "./tasks.js";
 
-function describeCheckpoint({ checkpoint, startedAt, state }, holders) {
-  // The record of a finished task may hold only its logs and outputs.
-  if (!LIVE_STATES.includes(state) && !checkpoint?.stateDigest) return startedAt && "none";
-  if (!checkpoint?.committedAt) return startedAt && "none yet";
+function describeCheckpoint(task, holders) {
+  const checkpoint = getCheckpoint(task);
+  if (!checkpoint?.committedAt) return task.startedAt && (LIVE_STATES.includes(task.state) ? "none yet" : "none");
   return formatDistance(checkpoint.committedAt) + (holders ? `, ${formatBytes(checkpoint.sizeBytes)} verified on ${holders.join(", ")}` : "");
 }
 
@@ -53,7 +52,9 @@ function describeVerdict({ verdict }) {
 }
 
 function describeSuggestion({ powerWatts, deadline } = {}) {
-  return [powerWatts && `a draw of ${formatWatts(powerWatts)}`, deadline && `a deadline of ${formatTime(deadline)}`].filter(Boolean).join(", or ");
+  // The rounding keeps each suggestion sufficient.
+  const roundedDeadline = deadline && new Date(Math.ceil(Date.parse(deadline) / 1000) * 1000).toISOString();
+  return [powerWatts && `a draw of ${formatWatts(Math.floor(powerWatts) || powerWatts)}`, deadline && `a deadline of ${formatTime(roundedDeadline)}`].filter(Boolean).join(", or ");
 }
 
 function createDecisionItem(decision) {
@@ -86,6 +87,8 @@ function createHistory(task, decisions) {
     const verdictText = describeVerdict(index === unlistedIndex ? task : decision);
     return [...(verdictText ? [createElement("li", {}, verdictText)] : []), createDecisionItem(decision)];
   });
+  // A cancellation is no decision.
+  if (task.state === "TASK_STATE_CANCELLED") items.push(createElement("li", {}, `Cancelled ${formatDistance(task.finishedAt)}`));
   return createElement("ol", { class: "history" }, items.reverse());
 }
 
@@ -110,6 +113,7 @@ export async function loadTaskDetails(viewer, tenant, requestId) {
     await Promise.all(["ExplainTask", "ListDecisions"].map((method) => callMethod(`TaskService/${method}`, { tenant, requestId })));
   const { spec = {} } = task;
   const isWaiting = LIVE_STATES.includes(task.state) && outlook?.outcome === "OUTCOME_DEFERRED";
+  const lacksFinish = (isWaiting && outlook.window?.unlikely) || (task.state === "TASK_STATE_PENDING" && outlook?.window && isUnplanned(outlook.window, spec));
   const isUnreachable = LIVE_STATES.includes(task.state) && outlook?.reason?.code === "REASON_CODE_CELL_UNREACHABLE";
   return [
     createHeading([task.requestId, " ", createStateBadge(task)], !viewer.tenant && needsApproval(task) && createApprovalButtons(task), createCloseLink()),
@@ -118,13 +122,16 @@ export async function loadTaskDetails(viewer, tenant, requestId) {
       Tenant: task.tenant,
       Request: `${describeRequest(task)}, ${formatEnum(spec.priority ?? "standard")} priority`,
       Predicted: task.prediction && describePrediction(task.prediction),
-      Phase: task.phase && formatEnum(task.phase),
+      Phase: task.phase !== "TASK_PHASE_EXECUTING" && formatEnum(task.phase),
       Granted: isStarted(task) && describeGrant(task),
       Resumes: describeResumption(task),
       "Waits for": isWaiting && describeWait(outlook.reason),
       "Would fit": isWaiting && describeSuggestion(outlook.suggestion),
       Command: formatCommand(spec.exec?.command),
       Labels: formatPairs(spec.labels),
+      Group: spec.group,
+      "Needed by": formatTime(task.neededBy),
+      Requeued: task.requeueCount && formatQuantity(task.requeueCount, "time"),
       "Runs without": task.failedDependencies?.join(", "),
       Retries: describeRetries(spec),
       "Kept on failure": spec.failurePaths?.join(", "),
@@ -133,7 +140,7 @@ export async function loadTaskDetails(viewer, tenant, requestId) {
       Deadline: formatTime(spec.deadline),
       Start: task.state === "TASK_STATE_PENDING" ? describeWindow(outlook ?? task.decision, task) : formatTime(task.startedAt ?? task.dispatch?.start),
       Partner: task.dispatch?.partnerCell,
-      Finish: !isUnreachable && !(isWaiting && outlook.window?.unlikely) && (isStarted(task) && outlook?.window?.end && !outlook.window.reserved && !task.lease
+      Finish: !isUnreachable && !lacksFinish && (isStarted(task) && outlook?.window?.end && !outlook.window.reserved && !task.lease
         ? "Not planned: part of its work has no reservation" : formatTime(task.finishedAt ?? outlook?.window?.end)),
       Cell: viewer.isOperator ? createCellLink(task.cell) : task.cell,
       "Moving to": task.move?.targetCell,
@@ -143,7 +150,7 @@ export async function loadTaskDetails(viewer, tenant, requestId) {
       Attempts: task.failedAttempts && `${formatCount(task.failedAttempts)} of ${formatCount(spec.maxAttempts)} failed`,
       Failure: task.failure,
       "Possible signal": describeSignal(task.exitCode),
-      "Exit code": !task.failure?.includes("exit_code") && task.exitCode?.toString(),
+      "Exit code": !task.failure?.includes("exit_code") && task.exitCode >= 0 && task.exitCode.toString(),
     }),
     await loadLogs(viewer, task),
     task.reservation && [createElement("h3", {}, "Reserved power"), createStepChart("power", listProfileSteps(task.reservation))],

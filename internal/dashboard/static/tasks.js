@@ -16,12 +16,14 @@ export const createCloseLink = () => createLink({ cell: "", task: "", tenant: ""
 
 export const describeRequest = ({ spec = {} }) => `${formatWatts(spec.powerWatts)} for ${formatSeconds(spec.duration)}`;
 
+// Without an estimate, the window is the last one that meets the deadline.
+export const isUnplanned = (window, spec) => !window.reserved && Date.parse(window.end) === Date.parse(spec?.deadline);
+
 export function describeWindow({ window }, { spec }) {
   if (!window?.start) return "unknown";
   if (window.unlikely) return "unlikely to run";
   if (!window.reserved && Date.parse(window.start) < getServerTime() - MAX_ESTIMATE_AGE_MS) return "the estimate is out of date";
-  // Without an estimate, the window is the last one that meets the deadline.
-  if (!window.reserved && Date.parse(window.end) === Date.parse(spec?.deadline)) return `not planned; ${formatDistance(window.start)} at the latest`;
+  if (isUnplanned(window, spec)) return `not planned; ${formatDistance(window.start)} at the latest`;
   return `${formatDistance(window.start)}, ${window.reserved ? "reserved" : "estimated"}`;
 }
 
@@ -36,23 +38,41 @@ export const needsApproval = (task) => task.state === "TASK_STATE_PENDING" && ta
 
 export const isStarted = (task) => LIVE_STATES.includes(task.state) && task.state !== "TASK_STATE_PENDING";
 
+// The record of a finished task may hold only its logs and outputs.
+export const getCheckpoint = ({ state, checkpoint }) => (LIVE_STATES.includes(state) || checkpoint?.stateDigest ? checkpoint : undefined);
+
 function getGrantedWatts({ state, lease = [], reservation = lease }) {
   // A running job is within a segment, even if the estimate of the server's time is just before it.
   const hasBegun = ({ start }) => state === "TASK_STATE_RUNNING" || Date.parse(start) <= getServerTime();
   return reservation.find((segment) => hasBegun(segment) && getServerTime() < Date.parse(segment.end))?.powerWatts ?? 0;
 }
 
-export const isSlowed = (task) => task.state === "TASK_STATE_SUSPENDED" || (task.state === "TASK_STATE_RUNNING" && getGrantedWatts(task) < task.spec.powerWatts);
-const isDispatched = (task) => task.state === "TASK_STATE_SUSPENDED" && task.dispatch && !task.startedAt;
-export const createStateBadge = (task) => createBadge(isDispatched(task) ? "DISPATCHED" : task.state === "TASK_STATE_RUNNING" && isSlowed(task) ? "THROTTLED" : task.state);
+// The API calls a dispatched job suspended also before and after its planned run.
+function getShownState(task) {
+  const { state, dispatch, startedAt, decision, lease = [], reservation = lease } = task;
+  if (state === "TASK_STATE_RUNNING") return getGrantedWatts(task) < task.spec?.powerWatts ? "THROTTLED" : state;
+  if (state !== "TASK_STATE_SUSPENDED" || !dispatch) return state;
+  if (!startedAt || Date.parse(dispatch.start) > getServerTime()) return "DISPATCHED";
+  const hasRunEnded = !reservation.some(({ end }) => Date.parse(end) > getServerTime());
+  return hasRunEnded && decision?.outcome?.startsWith("OUTCOME_ACCEPTED") ? "AWAITING_RESULT" : state;
+}
+
+export const createStateBadge = (task) => createBadge(getShownState(task));
 
 export function describeGrant(task) {
   if (!isStarted(task)) return `none yet, ${formatWatts(task.spec.powerWatts)} requested`;
-  return isSlowed(task) ? `${formatWatts(getGrantedWatts(task))} of ${formatWatts(task.spec.powerWatts)}` : formatWatts(task.spec.powerWatts);
+  const requested = formatWatts(task.spec.powerWatts);
+  switch (getShownState(task)) {
+    case "DISPATCHED": return `${requested} requested, from its start`;
+    case "AWAITING_RESULT": return "its planned run has ended; the result is expected at contact";
+    case "THROTTLED": case "TASK_STATE_SUSPENDED": return `${formatWatts(getGrantedWatts(task))} of ${requested}`;
+    default: return requested;
+  }
 }
 
-export function describeResumption({ state, lease = [], reservation = lease }) {
-  if (state !== "TASK_STATE_SUSPENDED") return "";
+export function describeResumption(task) {
+  const { lease = [], reservation = lease } = task;
+  if (getShownState(task) !== "TASK_STATE_SUSPENDED") return "";
   return formatDistance(reservation.find(({ start, powerWatts }) => powerWatts && Date.parse(start) > getServerTime())?.start) || "when a cell has the power";
 }
 
@@ -80,7 +100,7 @@ function defineLists(viewer) {
   const createCell = (name) => (viewer.isOperator ? createCellLink(name) : name);
   const identity = { Task: createTaskLink, ...(!viewer.tenant && { Tenant: (task) => createIdentifier(task.tenant) }) };
   const request = { Request: describeRequest, Priority: (task) => formatEnum(task.spec?.priority ?? "standard"), Deadline: (task) => formatDistance(task.spec?.deadline) };
-  const checkpoint = { "Last checkpoint": (task) => formatDistance(task.checkpoint?.committedAt) || "none" };
+  const checkpoint = { "Last checkpoint": (task) => formatDistance(getCheckpoint(task)?.committedAt) || "none" };
   return {
     tasks: {
       title: "Tasks", emptyText: "No task matches.", filter: {},

@@ -163,7 +163,7 @@ func (m *Manager) createArtifact(now int64, command *ledgerpb.ArtifactCommand, e
 	}
 	m.addMissingReplicas(now, object, nil, "")
 	if !m.state.AreSufficientHoldersOf(object, listActiveReplicas(object, ""), "") {
-		return commit.Refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "too few connected cells have %d bytes of free storage", create.SizeBytes)
+		return m.refuseForLackOfHolders(object)
 	}
 	if existing != nil {
 		// The upload replaces an artifact that has lost every copy. Tasks name it by its name, and so find the new one.
@@ -210,4 +210,18 @@ func (m *Manager) countArtifact(artifact *ledgerpb.Object, sign int) {
 	if used.count == 0 {
 		delete(m.artifactUsage, artifact.Tenant)
 	}
+}
+
+// refuseForLackOfHolders returns the refusal of a new artifact, which tells a lack of contact from a lack of storage.
+func (m *Manager) refuseForLackOfHolders(object *ledgerpb.Object) *ledgerpb.Result {
+	var connected []string
+	for cell := range m.state.Cells("") {
+		if lifecycle.IsConnected(m.state, cell.Name) {
+			connected = append(connected, cell.Name)
+		}
+	}
+	if !m.state.AreSufficientHoldersOf(object, connected, "") {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "too few cells or platforms are in contact and in service to hold the artifact's copies; connected_cell_count=%d", len(connected))
+	}
+	return commit.Refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "too few connected cells have %d bytes of free storage", object.ReservedBytes)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
 const (
@@ -95,7 +96,8 @@ func SummarizeCell(summary *shardpb.CellSummary, shard uint32, page *shardpb.Que
 		if index == 0 {
 			cell.ReservedPowerWatts, cell.ReservedHeatWatts = converted.ReservedPowerWatts, converted.ReservedHeatWatts
 		}
-		if withTimeline {
+		// The storage of a copy is reserved until timeline.Forever, which is no time of the API.
+		if withTimeline && step.Start != timeline.Forever {
 			cell.Timeline = append(cell.Timeline, converted)
 		}
 	}
@@ -173,7 +175,7 @@ func ListDrainBlockers(cell *ledgerpb.Cell, tasks []*ledgerpb.Task, objects []*l
 		blockers = append(blockers, fmt.Sprintf("%d jobs wait for a target cell or for the backplane", queuedCount))
 	}
 	if unreplacedCount > 0 {
-		blockers = append(blockers, fmt.Sprintf("%d copies wait for another holder or for the backplane", unreplacedCount))
+		blockers = append(blockers, fmt.Sprintf("copies that wait for another holder or for the backplane: %d", unreplacedCount))
 	}
 	return blockers
 }

@@ -178,6 +178,16 @@ func TestReasonStatesQuantitiesAndWhatWouldFit(t *testing.T) {
 	}
 }
 
+func TestRejectionForHeatNamesHeat(t *testing.T) {
+	message := ToAPIDecision(&ledgerpb.Decision{
+		Outcome: umbrav1.Outcome_OUTCOME_REJECTED, Reason: umbrav1.ReasonCode_REASON_CODE_EXCEEDS_CELL_CAPACITY,
+		Resource: umbrav1.Resource_RESOURCE_HEAT, Requested: 1_750_000, Available: 1_700_000,
+	}).Reason.Message
+	if expected := "the task is too large for any eligible cell (1750 W of heat requested, 1700 W available)"; message != expected {
+		t.Errorf("message = %q, expected %q", message, expected)
+	}
+}
+
 func TestSafetyShareGetsAllOfALowerLimit(t *testing.T) {
 	cell := SummarizeCell(&shardpb.CellSummary{
 		Record: &ledgerpb.Cell{

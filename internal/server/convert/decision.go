@@ -46,6 +46,11 @@ var reasonMessages = map[umbrav1.ReasonCode]string{
 	umbrav1.ReasonCode_REASON_CODE_TASK_REQUEUED:            "the task was requeued, and resumes from its last checkpoint",
 }
 
+// ambiguousResources names the resources that share their unit with another.
+var ambiguousResources = map[umbrav1.Resource]string{
+	umbrav1.Resource_RESOURCE_HEAT: "heat", umbrav1.Resource_RESOURCE_MEMORY: "memory", umbrav1.Resource_RESOURCE_STORAGE: "storage",
+}
+
 // decisionBlock allocates the usual messages of a decision at once.
 type decisionBlock struct {
 	decision umbrav1.Decision
@@ -116,7 +121,7 @@ func describeReason(decision *ledgerpb.Decision) string {
 		return cause
 	}
 	if decision.Resource != umbrav1.Resource_RESOURCE_UNSPECIFIED {
-		cause += " (" + formatQuantity(decision.Resource, decision.Requested) + " requested, " + formatQuantity(decision.Resource, decision.Available) + " available)"
+		cause += " (" + formatQuantity(decision.Resource, decision.Requested) + describeResource(decision) + " requested, " + formatQuantity(decision.Resource, decision.Available) + " available)"
 	}
 	clauses := []string{cause}
 	switch isDeferred := decision.Outcome == umbrav1.Outcome_OUTCOME_DEFERRED; {
@@ -124,6 +129,8 @@ func describeReason(decision *ledgerpb.Decision) string {
 		clauses = append(clauses, "a window is reserved from "+formatTime(decision.WindowStart))
 	case isDeferred && decision.WindowUnlikely:
 		clauses = append(clauses, "the task is waitlisted, and is unlikely to run before its deadline")
+	case isDeferred && decision.Reason == umbrav1.ReasonCode_REASON_CODE_ADMISSION_PAUSED:
+		clauses = append(clauses, "the task is waitlisted, and its window is the last one that meets the deadline")
 	case isDeferred:
 		clauses = append(clauses, "the task is waitlisted, and its window is an estimate")
 	}
@@ -135,6 +142,15 @@ func describeReason(decision *ledgerpb.Decision) string {
 		clauses = append(clauses, "it would fit with the deadline "+formatTime(decision.SuggestedDeadline+999))
 	}
 	return strings.Join(clauses, "; ")
+}
+
+// describeResource names the decision's resource if neither its reason nor its unit does.
+func describeResource(decision *ledgerpb.Decision) string {
+	name := ambiguousResources[decision.Resource]
+	if name == "" || strings.Contains(reasonMessages[decision.Reason], name) {
+		return ""
+	}
+	return " of " + name
 }
 
 // findUnit returns the API's unit for resource, and the number of ledger units in it.

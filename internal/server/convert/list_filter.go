@@ -14,7 +14,10 @@ func NarrowListFilter(converted *storepb.TaskFilter, filter *umbrav1.TaskFilter,
 		return slices.Equal(filter.GetStates(), []umbrav1.TaskState{state})
 	}
 	converted.HasMove = hasOnlyState(umbrav1.TaskState_TASK_STATE_MOVING)
-	if filter.GetSlowed() || hasOnlyState(umbrav1.TaskState_TASK_STATE_SUSPENDED) {
+	if hasOnlyState(umbrav1.TaskState_TASK_STATE_SUSPENDED) {
+		converted.UnpoweredAt = now
+	}
+	if filter.GetSlowed() {
 		converted.SlowedAt = now
 		if len(converted.Statuses) == 0 {
 			converted.Statuses = append(converted.Statuses, statusByState[umbrav1.TaskState_TASK_STATE_RUNNING])

@@ -112,10 +112,10 @@ func ComputeState(task *ledgerpb.Task, now int64) umbrav1.TaskState {
 		return umbrav1.TaskState(slices.Index(statusByState[:], task.Status))
 	case task.Move != nil:
 		return umbrav1.TaskState_TASK_STATE_MOVING
-	case ledger.HasJobExited(task), ledger.FindSegment(ledger.GetProfile(task), now).GetPower() > 0:
-		return umbrav1.TaskState_TASK_STATE_RUNNING
-	default:
+	case ledger.IsUnpowered(task, now):
 		return umbrav1.TaskState_TASK_STATE_SUSPENDED
+	default:
+		return umbrav1.TaskState_TASK_STATE_RUNNING
 	}
 }
 

@@ -521,7 +521,9 @@ type TaskFilter struct {
 	Group              string                 `protobuf:"bytes,80,opt,name=group,proto3" json:"group,omitempty"`
 	HasMove            bool                   `protobuf:"varint,260,opt,name=has_move,json=hasMove,proto3" json:"has_move,omitempty"`
 	// If nonzero, the time at which the job is throttled or suspended.
-	SlowedAt      int64 `protobuf:"varint,261,opt,name=slowed_at,json=slowedAt,proto3" json:"slowed_at,omitempty"`
+	SlowedAt int64 `protobuf:"varint,261,opt,name=slowed_at,json=slowedAt,proto3" json:"slowed_at,omitempty"`
+	// If nonzero, the time at which the started job has no power.
+	UnpoweredAt   int64 `protobuf:"varint,262,opt,name=unpowered_at,json=unpoweredAt,proto3" json:"unpowered_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -640,6 +642,13 @@ func (x *TaskFilter) GetSlowedAt() int64 {
 	return 0
 }
 
+func (x *TaskFilter) GetUnpoweredAt() int64 {
+	if x != nil {
+		return x.UnpoweredAt
+	}
+	return 0
+}
+
 var File_store_storepb_store_proto protoreflect.FileDescriptor
 
 const file_store_storepb_store_proto_rawDesc = "" +
@@ -688,7 +697,7 @@ const file_store_storepb_store_proto_rawDesc = "" +
 	"AuditEntry\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x121\n" +
-	"\x06record\x18\x03 \x01(\v2\x19.umbra.ledger.AuditRecordR\x06record\"\xff\x03\n" +
+	"\x06record\x18\x03 \x01(\v2\x19.umbra.ledger.AuditRecordR\x06record\"\xa3\x04\n" +
 	"\n" +
 	"TaskFilter\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x120\n" +
@@ -704,7 +713,8 @@ const file_store_storepb_store_proto_rawDesc = "" +
 	"\x14request_id_substring\x18Z \x01(\tR\x12requestIdSubstring\x12\x14\n" +
 	"\x05group\x18P \x01(\tR\x05group\x12\x1a\n" +
 	"\bhas_move\x18\x84\x02 \x01(\bR\ahasMove\x12\x1c\n" +
-	"\tslowed_at\x18\x85\x02 \x01(\x03R\bslowedAt\x1a9\n" +
+	"\tslowed_at\x18\x85\x02 \x01(\x03R\bslowedAt\x12\"\n" +
+	"\funpowered_at\x18\x86\x02 \x01(\x03R\vunpoweredAt\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B8Z6github.com/kobalt-orbital/umbra/internal/store/storepbb\x06proto3"

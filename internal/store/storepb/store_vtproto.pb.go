@@ -363,6 +363,13 @@ func (m *TaskFilter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnpoweredAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnpoweredAt))
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.SlowedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SlowedAt))
 		i--
@@ -698,6 +705,9 @@ func (m *TaskFilter) SizeVT() (n int) {
 	}
 	if m.SlowedAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SlowedAt))
+	}
+	if m.UnpoweredAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnpoweredAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1952,6 +1962,25 @@ func (m *TaskFilter) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SlowedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 262:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnpoweredAt", wireType)
+			}
+			m.UnpoweredAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnpoweredAt |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

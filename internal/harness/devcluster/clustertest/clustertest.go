@@ -82,12 +82,6 @@ func StartWithEngine(t testing.TB, shape devcluster.Shape) *Cluster {
 	return startCluster(t, shape, nil, nil)
 }
 
-// StartWithAgentFlags is Start with further flags for every agent.
-func StartWithAgentFlags(t testing.TB, shape devcluster.Shape, agentFlags ...string) *Cluster {
-	t.Helper()
-	return startCluster(t, shape, nil, append(agentFlags, devcluster.WithoutEngine...))
-}
-
 func startCluster(t testing.TB, shape devcluster.Shape, serverFlags, agentFlags []string) *Cluster {
 	t.Helper()
 	directory := t.TempDir()
