@@ -341,8 +341,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A critical task seemed to be rejected behind lower ranks | [bug-critical-task-loses-to-lower-rank](bug-critical-task-loses-to-lower-rank.md) |
 | A call from before the stop signal used up the grace period | [bug-call-uses-up-grace-period](bug-call-uses-up-grace-period.md) |
 | An overrun lost its quota and its work near a gap | [bug-gap-evicts-overrun-unsaved](bug-gap-evicts-overrun-unsaved.md) |
-| A lease that began shortly before a window had no time to save | [bug-short-lease-loses-work](bug-short-lease-loses-work.md) |
+| A lease that begins shortly before a window has no time to save | [bug-short-lease-loses-work](bug-short-lease-loses-work.md) |
 | A window that awaited its memory stayed deferred too near its deadline | [bug-window-awaits-vacancy-too-long](bug-window-awaits-vacancy-too-long.md) |
+| Every move reserves its own grace period | [saves-in-one-place](saves-in-one-place.md) |
 | A move kept a task accepted past its deadline | [bug-move-outlasts-deadline](bug-move-outlasts-deadline.md) |
 | The abort of a move at its deadline discarded a signalled job's save | [bug-deadline-abort-discards-save](bug-deadline-abort-discards-save.md) |
 | A maintenance began before the results of its jobs had left | [bug-maintenance-strands-results](bug-maintenance-strands-results.md) |

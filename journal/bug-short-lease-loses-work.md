@@ -1,13 +1,15 @@
-# A lease that began shortly before a window had no time to save
+# A lease that begins shortly before a window has no time to save
 
-**Found by** an [audit on real processes](audit-of-0.3.0.md), as `short-lease-loses-work`.
+**Found by** an [audit on real processes](audit-of-0.3.0.md), as `short-lease-loses-work`. It is still open.
 
-**Symptom.** An overrun restarted less than its grace period before a window, and lost the seconds that it ran.
+An overrun with a grace period of over 5 s restarts in any free time of a few seconds, and gets its signal after half of it. If it needs longer to save, it loses that half. It loses nothing that it had saved.
 
-**Cause.** A restarted overrun postponed no window, since it may exit first, and two overruns had displaced each other that way. So its signal came with half of that short lease left.
+| Attempt | Result |
+| --- | --- |
+| Its save postpones the window, once it begins (669fc102) | Undone. The job restarted in the time that it had gained, and postponed the window again, until that had no slack left (Save seed 102002736). |
+| It restarts only where its whole grace period fits | Undone. A job that responds at once then makes no progress between windows, which two earlier fixes require (`TestOverrunningJobMakesProgressInLessThanItsGracePeriod`). Not running keeps no more work than running and failing to save. |
 
-**Fix.** Its save postpones the window like any other, but only once it begins. Not starting the job was the other option. That saves nothing, and idles the cell although most jobs respond at once.
+The [grace period of a move](saves-in-one-place.md) could postpone a window for its power in the same loop. A restarted overrun therefore postpones others only for more work than its grace period
+(`TestRestartedOverrunPostponesNoWindowForLessWorkThanItsGracePeriod`).
 
-**Cost.** The window can begin up to one save time later.
-
-**Test.** `TestWindowWaitsForTheGracePeriodOfALeaseThatHasJustStarted`.
+Left to try: record how long the job's last save took, and require that instead of the grace period.

@@ -147,6 +147,8 @@ Goodput, on files that a41727b4 generated with seeds 7301 to 7303:
 
 ## Not done
 
+[Later work](saves-in-one-place.md) replaced some of these rules.
+
 - `stop-signal-needs-power` is what remains of `eviction-omits-save`: the cases in which no power exists for the signal. A job could borrow the quota of the window that evicts it,
   but that window can be pulled to another cell meanwhile, and the tenant would then exceed a hard limit.
 - `preparation-exceeds-energy-quota` remains. Counting the preparation at admission would reject tasks that run today, and its staging time depends on the cell.

@@ -103,14 +103,6 @@ func (p *Planner) suspendForQuota(now int64, task *ledgerpb.Task) *ledgerpb.Resu
 	if task.Move != nil || task.WorkTime+getSignalLead(task) < lifecycle.GetReservationEnd(task) {
 		return commit.EmptyResult
 	}
-	if spec := task.Spec; spec.ForbidSuspension && spec.StopGracePeriod > 0 {
-		// The job needs power to handle its stop signal.
-		extraWork := task.ExtraWork
-		task.ExtraWork = max(extraWork, min(extraWork+spec.Power*spec.StopGracePeriod, spec.Power*(spec.MaxDuration-spec.Duration)))
-		if _, isContinued := p.continueTask(now, task, preemption.LevelNone); !isContinued {
-			task.ExtraWork = extraWork
-		}
-	}
 	result := p.committer.CommitResult(p.committer.NewTransaction(now, task), commit.EmptyResult)
 	if holder := p.state.Task(task.Id); holdsReservation(holder) {
 		p.takeQuota(now, []*ledgerpb.Task{holder}, Never, ledger.QuotaAmount{ledger.QuotaWork: ledger.GetQuotaDemand(holder)[ledger.QuotaWork]})

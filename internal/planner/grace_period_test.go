@@ -3,6 +3,7 @@ package planner
 import (
 	"testing"
 
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
@@ -165,21 +166,28 @@ func TestLeaseThatEndsInAGapSavesBeforeIt(t *testing.T) {
 	s.awaitSave("job", 25*second)
 }
 
-func TestWindowWaitsForTheGracePeriodOfALeaseThatHasJustStarted(t *testing.T) {
-	const gracePeriod = 30 * second
+// newShardWithShortLease returns a shard whose overrun "job" has restarted 7 s before the window of "window", and has just got its signal again.
+func newShardWithShortLease(t *testing.T, power, memoryBytes int64) *testShard {
 	s := newTestShard(t, 3, 1)
-	s.submit("job", 100, second, hour, mayOverrun, withGracePeriod(gracePeriod), withMemory(cellMemory), onPlatform("p0"))
+	s.submit("job", power, second, hour, mayOverrun, withGracePeriod(30*second), withMemory(memoryBytes), onPlatform("p0"))
 	s.advanceOverruns(longRunTime, 10*second)
-	s.submit("window", 100, minute, hour, withMemory(cellMemory), onPlatform("p0"), startingAt(s.now+45*second))
-	s.awaitSave("job", 15*second)
-	s.advance(25 * second)
-	s.handOff("job", 40*second)
-
-	s.awaitSave("job", 10*second)
-
+	start := s.submit("window", power, minute, hour, withMemory(memoryBytes), onPlatform("p0"), startingAt(s.now+45*second)).Decision.WindowStart
+	s.awaitSave("job", 20*second)
+	s.advance(start - 7*second - s.now)
+	s.handOff("job", 48*second)
+	s.awaitSave("job", 7*second)
 	expectEqual(t, "epoch", s.tasks["job"].Epoch, 3)
-	s.expectPowerFor("job", gracePeriod-100)
-	s.handOff("job", 45*second)
-	s.advanceOverruns(longRunTime, 2*minute)
-	expectEqual(t, "the window has begun", s.tasks["window"].StartedAt != 0, true)
+	return s
+}
+
+func TestRestartedOverrunGetsItsGracePeriodBeforeAWindow(t *testing.T) {
+	s := newShardWithShortLease(t, 100, cellMemory)
+
+	require.ExpectedFailure(t, "short-lease-loses-work", checkEqual("whether the lease lasts for the grace period", lifecycle.GetReservationEnd(s.tasks["job"]) >= s.now+29*second, true))
+}
+
+func TestRestartedOverrunPostponesNoWindowForLessWorkThanItsGracePeriod(t *testing.T) {
+	s := newShardWithShortLease(t, 1500, 0)
+
+	expectEqual(t, "version of the window's decision", s.tasks["window"].Decision.Version, 1)
 }

@@ -218,7 +218,7 @@ func (p *Planner) startSave(now int64, old *ledgerpb.Task, claim preemption.Clai
 // target saves its state, so that it can continue on any cell. It reports whether it has replaced the record.
 func (p *Planner) followEviction(now int64, task *ledgerpb.Task) bool {
 	signalAt := cmp.Or(task.Eviction.GetSignalAt(), Never)
-	isAwaited := ledger.HasScheduledEviction(task) && task.Lease == nil && len(getProfileUntilRelease(now, task)) == 0 && p.isAwaitedToSave(now, task)
+	isAwaited := ledger.HasScheduledEviction(task) && len(getProfileUntilRelease(now, task)) == 0 && p.isAwaitedToSave(now, task)
 	if isAwaited {
 		signalAt = now
 	}
@@ -284,7 +284,7 @@ func (p *Planner) continueUntilEviction(now int64, task *ledgerpb.Task) bool {
 
 // getProfileUntilRelease returns the part of the task's reservation that its scheduled eviction leaves it from now on. An earlier window can advance that eviction.
 func getProfileUntilRelease(now int64, task *ledgerpb.Task) []timeline.Grant {
-	return preemption.TruncateProfile(lifecycle.AppendGrants(nil, task.Reservation, now), preemption.GetReleaseTime(task))
+	return preemption.TruncateProfile(lifecycle.AppendGrants(nil, ledger.GetProfile(task), now), preemption.GetReleaseTime(task))
 }
 
 // isAwaitedToSave reports whether the beneficiary of the task's scheduled eviction may be waiting only for its job to handle

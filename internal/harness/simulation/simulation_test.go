@@ -164,6 +164,9 @@ func TestContendedJobsKeepTheirSaves(t *testing.T) {
 	for _, seed := range []uint64{9505800, 9512216, 9513525, 9517544, 9517721, 9518060, 9519957, 9519979} {
 		require.NoError(t, Run(WorkloadContention, seed, nil).Err)
 	}
+	require.NoError(t, Run(WorkloadSaves, 102000724, nil).Err)
+	require.NoError(t, Run(WorkloadSaves, 102002736, nil).Err)
+	requireKnownViolation(t, WorkloadSaves, 102000539, "contention-loses-save", "save time: epoch 3 on p1-c0 lost 3.75s")
 	requireKnownViolation(t, WorkloadContention, 84001884, "contention-loses-save", "restarts: task 82 ")
 }
 

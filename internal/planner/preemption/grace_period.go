@@ -19,16 +19,16 @@ func ReserveGracePeriod(state *ledger.State, host Host, now int64, cell *ledger.
 	if !isRunning {
 		duration += lifecycle.ProfilePadding
 	}
-	if duration = min(duration, task.Spec.Deadline-now); task.Lease == nil {
-		duration = min(duration, GetReleaseTime(task)-now) // For a lease, the reconciliation postpones that release.
-	}
+	duration = min(duration, min(GetReleaseTime(task), task.Spec.Deadline)-now)
+	// A restarted overrun would otherwise restart in the time that it has gained, and postpone the same window again.
+	mayPostpone := !task.Lease.GetIsInitial() || lifecycle.EstimateLostWork(now, task, lifecycle.InterruptionFence) >= task.Spec.Power*task.Spec.StopGracePeriod
 	for ; duration > lifecycle.StartLead; duration /= 2 {
 		gaps := listGaps(present, timeline.Grant{Start: now, End: now + duration, Load: lifecycle.GetMinLoad(task.Spec)})
 		if len(gaps) == 0 {
 			break
 		}
 		postponed, isFound := makeRoom(state, host, now, cell, gaps, append(slices.Clip(newRecords), task))
-		if isFound {
+		if isFound && (mayPostpone || len(postponed) == 0) {
 			profile := slices.SortedFunc(slices.Values(append(present, gaps...)), func(a, b timeline.Grant) int { return cmp.Compare(a.Start, b.Start) })
 			if lifecycle.ReplaceProfile(now, task, profile); task.Lease != nil {
 				task.Lease.ExpiresAt = task.Spec.Deadline

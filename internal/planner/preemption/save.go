@@ -64,6 +64,12 @@ func FindSaveStart(now int64, task *ledgerpb.Task) int64 {
 	return timeline.Forever
 }
 
+// lacksPowerToSave reports whether the task's job has unsaved work, saves only on its stop signal, and has no profile that resumes it.
+func lacksPowerToSave(now int64, task *ledgerpb.Task) bool {
+	return ledger.SavesOnStopSignal(task) && task.Phase == ledger.PhaseActive && FindSaveStart(now, task) == timeline.Forever &&
+		lifecycle.EstimateLostWork(now, task, lifecycle.InterruptionFence) >= task.Spec.Power
+}
+
 // Victim is an instance that loses its power or its footprint to another task at ReleaseAt.
 type Victim struct {
 	Task      *ledgerpb.Task
@@ -86,12 +92,12 @@ func ListVictimGrants(now int64, victims []Victim, end int64) (grants []timeline
 // A suspended job that saves only on its stop signal first needs power. A task waits MinPowerWait for that, or, unless it is critical, as long as the unsaved work took.
 func FindSaveEnd(link Link, now int64, task *ledgerpb.Task, victims []Victim) (saveEnd int64) {
 	for _, victim := range victims {
-		if job := victim.Task; victim.IsFenced && ledger.SavesOnStopSignal(job) && job.Phase == ledger.PhaseActive && FindSaveStart(now, job) == timeline.Forever {
+		if job := victim.Task; victim.IsFenced && lacksPowerToSave(now, job) {
 			unsavedTime := lifecycle.EstimateLostWork(now, job, lifecycle.InterruptionFence) / job.Spec.Power
 			if task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL {
 				unsavedTime = min(unsavedTime, MinPowerWait)
 			}
-			if end := now + max(MinPowerWait, unsavedTime) + ComputeSaveTime(link, job, ledger.EstimateStateBytes(job)); end > victim.ReleaseAt && unsavedTime > 0 {
+			if end := now + max(MinPowerWait, unsavedTime) + ComputeSaveTime(link, job, ledger.EstimateStateBytes(job)); end > victim.ReleaseAt {
 				saveEnd = max(saveEnd, end)
 			}
 		}

@@ -38,21 +38,20 @@ func (r *reconciliation) listShortSaves(link Link) (saves []shortSave) {
 		task, old := o.task, r.state.Task(o.task.Id)
 		isNewInstance := old.GetEpoch() != task.Epoch || old.Lease == nil && task.Lease.GetIsInitial()
 		start := FindSaveStart(r.now, task)
+		if lacksPowerToSave(r.now, task) {
+			start = r.now // Its save begins by reserving that power.
+		}
 		if isNewInstance || start == timeline.Forever {
 			continue
 		}
 		save := shortSave{occupant: o}
-		// A renewal gains anything at the cost of a reservation only for a suspended job whose eviction would discard work.
-		needsResumption := lifecycle.GetReservationEnd(old) <= r.now && lifecycle.GetReservationEnd(task) > r.now && o.releaseAt != timeline.Forever && HasUnsavedWork(r.now, old)
-		// A new instance postpones nothing until it has to save, since it may exit before that.
-		beginsInitialSave := task.Lease.GetIsInitial() && old.Move == nil && task.Move != nil
-		if o.releaseAt != GetReleaseTime(old) || needsResumption || beginsInitialSave {
+		if o.releaseAt != GetReleaseTime(old) {
 			end := min(start+ComputeSaveTime(link, task, stateBytes), task.Spec.Deadline)
 			save.footprint = timeline.Grant{Start: max(r.now, o.releaseAt), End: end, Load: ledger.GetInstanceFootprint(task.Spec)}
 		}
 		if task.Lease != nil && ledger.SavesOnStopSignal(task) {
 			end := min(start+task.Spec.StopGracePeriod, lifecycle.GetReservationEnd(task), task.Lease.ExpiresAt)
-			if old.Lease != nil && !ledger.IsBorrowing(old) && !needsResumption {
+			if old.Lease != nil && !ledger.IsBorrowing(old) {
 				end = min(end, lifecycle.GetReservationEnd(old))
 			}
 			save.power = timeline.Grant{Start: max(r.now, start, getEnd(o.profile)), End: end, Load: lifecycle.GetMinLoad(task.Spec)}
