@@ -65,6 +65,7 @@ func (c *Plan) AddTask(task *ledgerpb.Task, earliestStart int64, rank ledgerpb.R
 		}
 	}
 	fixed.AddProfile(c.KeptGrants)
+	var drainLoss int64
 	for range maxPreemptionRounds {
 		if !c.fitIncoming(task, fixed, &demand) {
 			return false
@@ -72,9 +73,14 @@ func (c *Plan) AddTask(task *ledgerpb.Task, earliestStart int64, rank ledgerpb.R
 		c.budget.AddGrant(c.IncomingOccupation)
 		c.budget.AddProfile(c.Incoming)
 		if c.resolveOvercommit() {
-			c.countEvictions()
-			c.host.AddStopReserve(c.now, task, &c.budget, &demand, c.Incoming)
-			return c.droppedPeerWork <= c.estimatePreservedWork(task)
+			loss := c.estimateDrainLoss(task)
+			if loss <= drainLoss {
+				c.countEvictions()
+				c.host.AddStopReserve(c.now, task, &c.budget, &demand, c.Incoming)
+				return c.droppedPeerWork <= c.estimatePreservedWork(task)
+			}
+			demand.Work, drainLoss = demand.Work+loss-drainLoss, loss
+			c.changedCount, c.DroppedWork, c.droppedPeerWork = 0, 0, 0
 		}
 		// The candidates that could not yield stay as they are in the next round.
 		for index := range c.candidates {
