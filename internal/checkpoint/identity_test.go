@@ -186,7 +186,7 @@ func TestReadingHolesWaitsForCPUTime(t *testing.T) {
 	file.size = holeMiB << 20
 	var admissionCount atomic.Int64
 	cpulimit.Process.SetRate(func() float64 { admissionCount.Add(1); return 1000 })
-	defer cpulimit.Process.SetRate(func() float64 { return 1000 })
+	defer cpulimit.Process.SetRate(nil)
 
 	require.NoError(t, (&storedTree{}).copyFile(t.Context(), file, 0, io.Discard))
 

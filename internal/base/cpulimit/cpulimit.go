@@ -68,8 +68,14 @@ func NewLimiter(readClock func() time.Duration) *Limiter {
 	return l
 }
 
-// SetRate makes the limit the seconds of CPU time a second that getCoreCount returns at each moment.
-func (l *Limiter) SetRate(getCoreCount func() float64) { l.getCoreCount.Store(&getCoreCount) }
+// SetRate makes the limit the seconds of CPU time a second that getCoreCount returns at each moment. Nil removes the limit.
+func (l *Limiter) SetRate(getCoreCount func() float64) {
+	if getCoreCount == nil {
+		l.getCoreCount.Store(nil)
+		return
+	}
+	l.getCoreCount.Store(&getCoreCount)
+}
 
 // AddClock counts the CPU time of another process, which readClock returns, until the call of removeClock.
 func (l *Limiter) AddClock(readClock func() time.Duration) (removeClock func()) {
