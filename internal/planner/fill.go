@@ -23,6 +23,17 @@ type queueCursor struct {
 	// order is the resource that the last one lacked.
 	skipCount int
 	order     sizeOrder
+	// lateCount counts the waiters for which fill.isTooLateFor holds.
+	lateCount int
+}
+
+// skipRanksBefore moves the cursor, whose waiter's rank precedes rank, to the last such waiter. It reports whether another follows.
+func (c *queueCursor) skipRanksBefore(rank int64) bool {
+	next := c.list.findFirstAfter(rank - 1)
+	if next != nil {
+		c.entry = next.previous
+	}
+	return next != nil
 }
 
 // advanceWaiter moves the cursor to the next waiter: by rank, or after maxBackfillCount skipped ones from the least need of the lacking resource on.
@@ -159,14 +170,10 @@ func (f *fill) updateFreeLoad() {
 func (f *fill) appendCursors(cursors []queueCursor, queues *waitQueues, row int, sizes uint64) []queueCursor {
 	for mask := queues.occupied[row] & sizes; mask != 0; mask &= mask - 1 {
 		list := &queues.rows[row][bits.TrailingZeros64(mask)]
-		first := list.first
-		if f.start > f.now {
-			first = list.findFirstAfter(f.start - 1) // The earlier ones have expired by then.
-		}
-		if first == nil {
+		if list.first == nil {
 			continue
 		}
-		if cursor := (queueCursor{list: list, waiter: first.waiter, entry: first}); f.seekFittingWaiter(&cursor) {
+		if cursor := (queueCursor{list: list, waiter: list.first.waiter, entry: list.first}); f.seekFittingWaiter(&cursor) {
 			cursors = append(cursors, cursor)
 		}
 	}
@@ -241,6 +248,18 @@ func (f *fill) findLackingResource(w *waiter) (sizeOrder, bool) {
 	return byDevices, w.devices > 0 && w.devices > f.devices.GetAvailable(w.owner.name)
 }
 
+// isTooLateFor reports whether the fill is for a time in a gap that follows the waiter's target start. That is its rank, unless its pipeline has begun.
+func (f *fill) isTooLateFor(w *waiter) bool {
+	if f.start == f.now || w.rank >= f.start {
+		return false
+	}
+	if w.isStarted || w.end-w.work/w.power < f.start {
+		return true
+	}
+	task := f.planner.state.Task(w.id)
+	return !ledger.ContinuesPipeline(task) || lifecycle.ComputeTargetStart(task) < f.start
+}
+
 // seekFittingWaiter moves the cursor to the next waiter whose lowest load is free, and reports whether one is near.
 //
 // Its score is its slack for each unit of power; the lowest starts first. Dividing by power gives a large free load to a large
@@ -251,6 +270,12 @@ func (f *fill) seekFittingWaiter(cursor *queueCursor) bool {
 		if w.rank > f.maxRank && w.tier != tierUrgent {
 			f.hasSkipped = true
 			return false
+		}
+		if cursor.entry != nil && f.isTooLateFor(w) {
+			if cursor.lateCount++; cursor.lateCount >= maxMissesPerQueue && !cursor.skipRanksBefore(f.start) {
+				return false
+			}
+			continue
 		}
 		switch resource, isLacking := f.findLackingResource(w); {
 		case !isLacking:

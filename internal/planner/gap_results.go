@@ -17,6 +17,9 @@ const (
 	gapExposurePercent = 150
 	// A stage avoids a gap only if at least 1/timelyCellDivisor of the cells that it may use have room for it, and would deliver its result in time.
 	timelyCellDivisor = 4
+	// The stages can use timelySupplyPercent of what those cells supply within at most maxSupplyTime milliseconds.
+	timelySupplyPercent = 90
+	maxSupplyTime       = 24 * 3_600_000
 )
 
 // avoidsGap reports whether the task leaves the cell to others, because of the gap that follows start. One with a device has too few others.
@@ -27,15 +30,21 @@ func (p *Planner) avoidsGap(start int64, task *ledgerpb.Task, cell *cellEntry) b
 	}
 	// Another cell needs room by the task's target start, or soon enough to deliver before this one. After the deadline, only consumers on this cell are of use.
 	latestStart, minLoad := max(start, lifecycle.ComputeTargetStart(task)), getMinLoad(task.Spec)
-	if _, gapEnd, _ := p.state.GetNextGap(cell.Record.Platform, start); gapEnd < task.Spec.Deadline {
+	_, gapEnd, _ := p.state.GetNextGap(cell.Record.Platform, start)
+	if gapEnd < task.Spec.Deadline {
 		latestStart = max(latestStart, gapEnd-ledger.GetExpectedDuration(task))
 	}
-	timelyCount, sampleCount := 0, 0
+	var timelyCount, sampleCount int
+	var timelyWatts int64
 	countCells := func(cells []*cellEntry) {
 		count := min(len(cells), probeCount)
 		for index := range count {
 			other := cells[index*len(cells)/count]
-			if other.isSchedulable && minLoad.FitsIn(other.Timeline.At(latestStart).Free()) && !p.delaysResult(start, task, other) {
+			if !other.isSchedulable || p.delaysResult(start, task, other) {
+				continue
+			}
+			timelyWatts += min(other.rating.Power/1000, maxSummedWatts) * int64(len(cells)) / int64(count)
+			if minLoad.FitsIn(other.Timeline.At(latestStart).Free()) {
 				timelyCount++
 			}
 		}
@@ -49,7 +58,9 @@ func (p *Planner) avoidsGap(start int64, task *ledgerpb.Task, cell *cellEntry) b
 			countCells(pool.members)
 		}
 	}
-	return timelyCellDivisor*timelyCount >= sampleCount
+	// Every stage counts the same free load. So one that the planned contact serves in time stays unless the other cells have the time for all that are due as soon.
+	supply := timelyWatts * min(task.NeededBy-p.getTime(), maxSupplyTime) / 100 * timelySupplyPercent
+	return timelyCellDivisor*timelyCount >= sampleCount && (gapEnd > task.NeededBy || p.pipelines.SumCompetingWork(0, task.Spec.Deadline) <= supply)
 }
 
 // delaysResult reports whether a job of the task that begins at start may end in the cell's next gap, and twice that gap would end after Task.NeededBy.

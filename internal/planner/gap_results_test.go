@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
+	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
 func TestProducerAvoidsAGapThatWouldDelayItsResult(t *testing.T) {
@@ -37,4 +38,21 @@ func TestProducerAvoidsAGapThatWouldDelayItsResult(t *testing.T) {
 			expectEqual(t, "has an instance", ledger.IsStarted(s.tasks["tile"]), test.isDispatched)
 		})
 	}
+}
+
+func TestTilesThatTheCellsInContactCannotFinishFillAGap(t *testing.T) {
+	s := newTestShard(t, 4, 1)
+	for _, platform := range []string{"p1", "p2", "p3"} {
+		s.setLinkPlanSetting(&pb.LinkPlan{Platform: platform, GroundLink: []*pb.LinkStep{{Start: s.now + 10*second}, {Start: s.now + 50*second, BitsPerSecond: 1e9}}})
+	}
+	s.submitMany("tile", 210, 200, 10*second, 85*second, dependingOn())
+	s.submit("mosaic", 800, 3*second, 85*second, dependingOn(listRequestIDs("tile", 210)...))
+	s.advance(10 * second)
+	s.silentCells = map[string]bool{"p1-c0": true, "p2-c0": true, "p3-c0": true}
+	s.advance(40 * second)
+
+	s.silentCells = nil
+	s.advance(35 * second)
+
+	s.expectStatus("mosaic", pb.Status_STATUS_SUCCEEDED)
 }

@@ -35,7 +35,7 @@ type commit struct {
 	// and when it must be repeated.
 	replicas             []*ledgerpb.Replica
 	replicationStartedAt int64
-	// omitsGround is set if that replication has left out the ground cells, so that it must be repeated at contact.
+	// omitsGround is set if that replication has left out the ground cells or all but the partner, so that it must be repeated in contact.
 	omitsGround bool
 	// probeAt is when the planner is next told that replication is slow.
 	probeAt  int64

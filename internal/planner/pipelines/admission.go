@@ -120,8 +120,8 @@ func (m *Manager) isExpectedToFit(now int64, pipeline *outline, extension int64)
 	return m.hasSupplyFor(now, pipeline, pipeline.deadline+extension-now) && m.isExpectedToStart(now, pipeline, pipeline.computeLatestStart(extension))
 }
 
-// sumCompetingWork returns the work of the admitted stages that have at least rank, and are due by time.
-func (m *Manager) sumCompetingWork(rank ledgerpb.Rank, time int64) (work int64) {
+// SumCompetingWork returns the work of the admitted stages that have at least rank, and are due by time.
+func (m *Manager) SumCompetingWork(rank ledgerpb.Rank, time int64) (work int64) {
 	for other := rank; other <= ledger.RankCritical; other++ {
 		work += m.demands[other].SumThrough(time).Work
 	}
@@ -140,7 +140,7 @@ func (m *Manager) hasSupplyFor(now int64, pipeline *outline, duration int64) boo
 			return true
 		}
 		// Declarations may be far too high, so a pipeline's own work rejects it only as far as others compete.
-		if competingWork := m.sumCompetingWork(pipeline.rank, now+horizon); competingWork+min(pipeline.work, competingWork) > supply {
+		if competingWork := m.SumCompetingWork(pipeline.rank, now+horizon); competingWork+min(pipeline.work, competingWork) > supply {
 			return false
 		}
 	}

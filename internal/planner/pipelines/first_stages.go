@@ -30,7 +30,7 @@ func (m *Manager) ShouldAwaitConsumers(now int64, task *ledgerpb.Task) bool {
 		return false
 	}
 	horizon := min(spec.Deadline-now, maxHorizon)
-	work := m.liveWork + m.sumCompetingWork(ledger.GetPriorityRank(spec), now+horizon) - m.sumCompetingWork(0, timeline.Forever)
+	work := m.liveWork + m.SumCompetingWork(ledger.GetPriorityRank(spec), now+horizon) - m.SumCompetingWork(0, timeline.Forever)
 	return m.fleet.IsContended() || work > m.fleet.EstimateSupply(now, horizon)/100*contendedPercent
 }
 
