@@ -6,3 +6,5 @@ The task had failed after 8.2 s at its `max_duration`, and was requeued from a c
 The check took its `duration` of 3.6 s, and found 5 s in which it could have started. By the time that it needs, a cell had been free for 0.3 s.
 
 The check now adds the extensions that a task has already used, as that of save times did. `TestPreemptionFollowsNeedAndRank` has the seed.
+
+Save seed 103000120 failed likewise for an energy quota. A restarted critical job held that for twice its run time, and the check had counted only the time until its deadline.

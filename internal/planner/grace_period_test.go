@@ -93,13 +93,18 @@ func TestGracePeriodOfALeasePrecedesTheSpeedOfAnother(t *testing.T) {
 }
 
 func TestJobWithoutATargetSavesBeforeAMaintenance(t *testing.T) {
-	s := newTestShard(t, 3, 1)
-	s.submit("job", 1500, 29*second, hour, mayOverrun, withoutSuspension, withGracePeriod(5*second), onPlatform("p0"))
-	s.scheduleMaintenance("p0-c0", 30*second, minute)
+	for _, isDrained := range []bool{false, true} {
+		s := newTestShard(t, 3, 1)
+		s.submit("job", 1500, 29*second, hour, mayOverrun, withoutSuspension, withGracePeriod(5*second), onPlatform("p0"))
+		if isDrained {
+			s.drain("p0-c0")
+		}
+		s.scheduleMaintenance("p0-c0", 30*second, minute)
 
-	s.awaitSave("job", 25*second)
+		s.awaitSave("job", 25*second)
 
-	s.expectPowerFor("job", 5*second)
+		s.expectPowerFor("job", 5*second)
+	}
 }
 
 func TestJobThatIsBehindSavesIfItCanRestartInTime(t *testing.T) {

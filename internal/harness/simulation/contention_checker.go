@@ -7,6 +7,7 @@ import (
 	"time"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -229,7 +230,8 @@ func (c *contentionChecker) sumCriticalDemand(task *ledgerpb.Task, isIncluded fu
 		// Only a first instance is certain to have no more than its declared duration reserved.
 		isOverrunning := spec.MayOverrun && other.Epoch == 1 && instance != nil && !instance.hasExited && instance.runTime.Milliseconds() > spec.Duration+maxSaveTime
 		if other.Id != task.Id && isCritical(other) && other.Cell != "" && !isOverrunning && isIncluded(other) {
-			sum = demand{sum.power + spec.Power, sum.memoryBytes + spec.MemoryBytes, sum.work + spec.Power*max(spec.MaxDuration, spec.Deadline-c.shard.time)}
+			work := max(spec.Power*max(spec.MaxDuration, spec.Deadline-c.shard.time), ledger.GetReservedQuota(other)[ledger.QuotaWork]*1000)
+			sum = demand{sum.power + spec.Power, sum.memoryBytes + spec.MemoryBytes, sum.work + work}
 		}
 	}
 	return sum

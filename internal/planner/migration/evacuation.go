@@ -79,8 +79,9 @@ func (m *Manager) evacuateCell(now int64, cell *ledger.Cell) {
 		// unless that would save none of its work, or cost it its deadline. So is a job that is deferred anyway. Any other continues in place, and delays the drain.
 		lostWork := lifecycle.EstimateLostWork(now, task, lifecycle.InterruptionMove)
 		canMove := found || isFailing && lostWork <= task.Spec.Power*handoffMargin && !finishesOnlyInPlace(now, task) || lostWork == 0 && !ledger.IsAccepting(task.Decision.Outcome)
-		if !canMove && mustSaveForMaintenance(now, cell.Record, task) {
-			task, canMove = ledger.CopyMessage(task), true
+		if mustSaveForMaintenance(now, cell.Record, task) {
+			// Unlike a move to a target, this save needs no further holders.
+			task, target, canMove = ledger.CopyMessage(task), lifecycle.Placement{}, true
 			preemption.RecordClaim(now, task, preemption.Claim{Cause: preemption.CauseLimit, Report: lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED}})
 		}
 		if canMove && m.beginMove(now, task, target, &ledgerpb.Move{Reason: umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED, IsEvacuation: true}, nil) {
@@ -95,7 +96,7 @@ func (m *Manager) evacuateCell(now int64, cell *ledger.Cell) {
 // It saves then, also without a target, if it may still run when the maintenance begins, and can restart in time after it.
 func mustSaveForMaintenance(now int64, cell *ledgerpb.Cell, task *ledgerpb.Task) bool {
 	gracePeriod, spec := lifecycle.GetGracePeriod(now, task), task.Spec
-	if gracePeriod == 0 || !ledger.SavesOnStopSignal(task) || !cell.DrainsForMaintenance || len(cell.MaintenanceWindows) == 0 {
+	if gracePeriod == 0 || !ledger.SavesOnStopSignal(task) || len(cell.MaintenanceWindows) == 0 {
 		return false
 	}
 	window, end := cell.MaintenanceWindows[0], now+lifecycle.ComputeRemainingWork(now, task)/spec.Power

@@ -20,8 +20,9 @@ func ReserveGracePeriod(state *ledger.State, host Host, now int64, cell *ledger.
 		duration += lifecycle.ProfilePadding
 	}
 	duration = min(duration, min(GetReleaseTime(task), task.Spec.Deadline)-now)
-	// A restarted overrun would otherwise restart in the time that it has gained, and postpone the same window again.
-	mayPostpone := !task.Lease.GetIsInitial() || lifecycle.EstimateLostWork(now, task, lifecycle.InterruptionFence) >= task.Spec.Power*task.Spec.StopGracePeriod
+	// An overrun that restarts without its whole grace period would do so again in the time that it gains, and postpone the same window again.
+	mayPostpone := !task.Lease.GetIsInitial() || ComputeInitialSaveTime(task.Spec, task.Spec.Deadline-now) >= task.Spec.StopGracePeriod ||
+		lifecycle.EstimateLostWork(now, task, lifecycle.InterruptionFence) >= task.Spec.Power*task.Spec.StopGracePeriod
 	for ; duration > lifecycle.StartLead; duration /= 2 {
 		gaps := listGaps(present, timeline.Grant{Start: now, End: now + duration, Load: lifecycle.GetMinLoad(task.Spec)})
 		if len(gaps) == 0 {
