@@ -102,7 +102,7 @@ func describeChange(change *umbrav1.Change) string {
 	case umbrav1.ChangeKind_CHANGE_KIND_LEASED_POWER:
 		return "runs on power that other jobs leave unused, until a reservation is free"
 	case umbrav1.ChangeKind_CHANGE_KIND_SHORTER_DURATION:
-		return fmt.Sprintf("is planned for %s, since the declared %s would miss the deadline", formatSeconds(change.Granted), formatSeconds(change.Requested))
+		return fmt.Sprintf("is planned for %s of the declared %s", formatSeconds(change.Granted), formatSeconds(change.Requested))
 	case umbrav1.ChangeKind_CHANGE_KIND_LATER_START:
 		return "starts within " + formatSeconds(change.Granted) + ", also out of contact"
 	case umbrav1.ChangeKind_CHANGE_KIND_LONGER_CHECKPOINT_INTERVAL:

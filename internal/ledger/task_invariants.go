@@ -26,7 +26,7 @@ func (s *State) checkTask(transaction *ledgerpb.Transaction, old, task *ledgerpb
 	if err := checkDecision(old, task); err != nil {
 		return err
 	}
-	if err := s.checkPlacement(transaction, task); err != nil {
+	if err := findFirstError(s.checkPlacement(transaction, task), checkDecisionContent(transaction, old, task)); err != nil {
 		return err
 	}
 	if err := findFirstError(s.checkEpoch(transaction, old, task), checkResult(old, task), s.checkFence(old, task), checkDispatch(transaction.Time, task), checkGrants(old, task), s.checkStage(transaction, old, task), checkPhase(old, task), s.checkAncestry(old, task)); err != nil {

@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"cmp"
+
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -47,7 +49,7 @@ func (p *Planner) findBlockingCause(now int64, task *ledgerpb.Task, cell *cellEn
 	if len(task.Reservation) > 0 || ledger.IsStarted(task) {
 		return shortfall
 	}
-	if p.findDrainEnd(cell.Cell, start) != start {
+	if p.findDrainEnd(cell.Cell, start) != start || p.losesWindowInGap(now, task, cell, start) {
 		return lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_NO_ELIGIBLE_CELL}
 	}
 	if cause, isBlocked := p.replicas.CheckLinks(now, task, cell.Cell); isBlocked {
@@ -65,7 +67,24 @@ func (p *Planner) findBlockingCause(now int64, task *ledgerpb.Task, cell *cellEn
 	if cause, isShort := lifecycle.ToCause(lifecycle.GetLoad(spec).Plus(footprint).FindShortfall(free.Minus(demand.Headroom))); isShort {
 		return cause
 	}
-	return shortfall
+	return p.findSaveCause(now, task, cell, start).OrElse(shortfall)
+}
+
+// findSaveCause returns what the task would take from the first job whose save it must await on cell, if it began at start. It is zero if there is none.
+func (p *Planner) findSaveCause(now int64, task *ledgerpb.Task, cell *cellEntry, start int64) lifecycle.Cause {
+	if p.revocableCount == 0 {
+		return lifecycle.Cause{}
+	}
+	victims := p.listVictims(now, task, cell.Cell, []timeline.Grant{lifecycle.GetRequestedGrant(start, task, timeline.Load{})}, nil)
+	if len(victims) == 0 {
+		return lifecycle.Cause{}
+	}
+	needed := lifecycle.GetLoad(task.Spec)
+	if victim := victims[0].Task; victims[0].IsFenced && !victim.Spec.ForbidSuspension || victim.Eviction.GetTakesFootprint() {
+		needed = cmp.Or(selectUsedResources(ledger.GetExclusiveFootprint(ledger.GetInstanceFootprint(task.Spec)), victim.Spec), needed)
+	}
+	cause, _ := lifecycle.ToCause(needed.FindShortfall(timeline.Load{}))
+	return lifecycle.Cause{Reason: cause.Reason}
 }
 
 // findLeasedResource returns the part of requested, or of its tenant's quota, that the task gets only once a lease has ended.

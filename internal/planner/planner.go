@@ -181,6 +181,7 @@ func (p *Planner) completeTransaction(transaction *ledgerpb.Transaction) {
 	for _, task := range transaction.Tasks {
 		task.Phase = ledger.ComputePhase(task)
 	}
+	p.announceChanges(transaction)
 }
 
 // observeTask has a counterpart in ListLazyObservers, which must update every index that a lazily indexed task enters.

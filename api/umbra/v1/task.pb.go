@@ -491,7 +491,7 @@ const (
 	ChangeKind_CHANGE_KIND_LATER_START                ChangeKind = 420 // seconds until a start out of contact, which spare power may bring forward
 	ChangeKind_CHANGE_KIND_LONGER_CHECKPOINT_INTERVAL ChangeKind = 3   // seconds
 	ChangeKind_CHANGE_KIND_LEASED_POWER               ChangeKind = 461 // watts; the job runs without a reservation, on power that other jobs leave unused
-	ChangeKind_CHANGE_KIND_SHORTER_DURATION           ChangeKind = 460 // seconds; the declared duration would miss the deadline, and the predicted one meets it
+	ChangeKind_CHANGE_KIND_SHORTER_DURATION           ChangeKind = 460 // seconds; only the predicted duration meets the deadline, or the reservation ends before the declared one
 )
 
 // Enum value maps for ChangeKind.

@@ -372,6 +372,7 @@ func (l *ledgerChecker) checkDecision(old, task *ledgerpb.Task) {
 	if move := task.Move; move != nil && old.GetMove() == nil && move.StartedAt >= task.Spec.Deadline {
 		l.cluster.Failf("%v began a move %d ms after its deadline", taskSummary{task}, move.StartedAt-task.Spec.Deadline)
 	}
+	l.checkDecisionContent(old, task)
 	isWithinBudget := decision.GetReason() == umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET
 	if decision.GetResource() != 0 && isWithinBudget == (decision.Available < decision.Requested) {
 		l.cluster.Failf("P1: the quantities of task %d contradict its reason: {%v}", task.Id, decision)

@@ -328,6 +328,8 @@ type Transaction struct {
 	// Apply also checks the memory and storage that new reservations hold. Release
 	// 0.1.0 did not set it, and booked windows without reserving their storage.
 	ChecksOccupancy bool `protobuf:"varint,15,opt,name=checks_occupancy,json=checksOccupancy,proto3" json:"checks_occupancy,omitempty"`
+	// Apply also checks that decisions describe their tasks. Releases before 0.5.0 did not set it.
+	ChecksDecisions bool `protobuf:"varint,14,opt,name=checks_decisions,json=checksDecisions,proto3" json:"checks_decisions,omitempty"`
 	// Sets ledger time back, after the servers' clocks were ahead together. No task may hold a reservation.
 	RewindsTime bool `protobuf:"varint,40,opt,name=rewinds_time,json=rewindsTime,proto3" json:"rewinds_time,omitempty"`
 	// Quota.given catches up with gifts that a restore has lost, even if tasks hold that quota.
@@ -443,6 +445,13 @@ func (x *Transaction) GetAudit() *AuditRecord {
 func (x *Transaction) GetChecksOccupancy() bool {
 	if x != nil {
 		return x.ChecksOccupancy
+	}
+	return false
+}
+
+func (x *Transaction) GetChecksDecisions() bool {
+	if x != nil {
+		return x.ChecksDecisions
 	}
 	return false
 }
@@ -5430,7 +5439,7 @@ var File_ledger_ledgerpb_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1cledger/ledgerpb/ledger.proto\x12\fumbra.ledger\x1a\x1eledger/ledgerpb/ancestry.proto\x1a ledger/ledgerpb/capability.proto\x1a\x1eledger/ledgerpb/dispatch.proto\x1a%ledger/ledgerpb/fenced_instance.proto\x1a\x1fledger/ledgerpb/lifecycle.proto\x1a\x1bledger/ledgerpb/quota.proto\x1a\x1bledger/ledgerpb/usage.proto\x1a\x13umbra/v1/task.proto\"\x82\x06\n" +
+	"\x1cledger/ledgerpb/ledger.proto\x12\fumbra.ledger\x1a\x1eledger/ledgerpb/ancestry.proto\x1a ledger/ledgerpb/capability.proto\x1a\x1eledger/ledgerpb/dispatch.proto\x1a%ledger/ledgerpb/fenced_instance.proto\x1a\x1fledger/ledgerpb/lifecycle.proto\x1a\x1bledger/ledgerpb/quota.proto\x1a\x1bledger/ledgerpb/usage.proto\x1a\x13umbra/v1/task.proto\"\xad\x06\n" +
 	"\vTransaction\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12(\n" +
@@ -5441,7 +5450,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\bsettings\x18\a \x03(\v2\x15.umbra.ledger.SettingR\bsettings\x12,\n" +
 	"\x06policy\x18\b \x01(\v2\x14.umbra.ledger.PolicyR\x06policy\x12/\n" +
 	"\x05audit\x18\t \x01(\v2\x19.umbra.ledger.AuditRecordR\x05audit\x12)\n" +
-	"\x10checks_occupancy\x18\x0f \x01(\bR\x0fchecksOccupancy\x12!\n" +
+	"\x10checks_occupancy\x18\x0f \x01(\bR\x0fchecksOccupancy\x12)\n" +
+	"\x10checks_decisions\x18\x0e \x01(\bR\x0fchecksDecisions\x12!\n" +
 	"\frewinds_time\x18( \x01(\bR\vrewindsTime\x12&\n" +
 	"\x0erestores_gifts\x18\xf0\x01 \x01(\bR\rrestoresGifts\x127\n" +
 	"\rrequeued_task\x18P \x01(\v2\x12.umbra.ledger.TaskR\frequeuedTask\x12C\n" +

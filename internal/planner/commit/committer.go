@@ -53,7 +53,7 @@ func (c *Committer) NewTransaction(now int64, tasks ...*ledgerpb.Task) *ledgerpb
 // Commit applies the transaction and observes it. On error, the state is unchanged and the error is kept for TakeErrors.
 func (c *Committer) Commit(transaction *ledgerpb.Transaction) error {
 	transaction.Audit, c.Audit = c.Audit, nil
-	transaction.ChecksOccupancy = true
+	transaction.ChecksOccupancy, transaction.ChecksDecisions = true, true
 	if c.CallRecord != nil {
 		transaction.Settings = append(transaction.Settings, c.CallRecord...)
 		c.CallRecord = nil

@@ -1,8 +1,6 @@
 package lifecycle
 
 import (
-	"slices"
-
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -39,7 +37,7 @@ func (c Cause) WithReason(reason umbrav1.ReasonCode) Cause {
 
 // OrElse returns c, or fallback if c names no obstacle.
 func (c Cause) OrElse(fallback Cause) Cause {
-	if c.Reason == umbrav1.ReasonCode_REASON_CODE_UNSPECIFIED || c.Reason == umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET {
+	if c.Reason == umbrav1.ReasonCode_REASON_CODE_UNSPECIFIED || !ledger.NamesObstacle(c.Reason) {
 		return fallback
 	}
 	return c
@@ -74,7 +72,7 @@ func ToCause(shortfall timeline.Shortfall) (Cause, bool) {
 // DecideTask gives task, a new record, its next decision, derived from its status and reservation.
 // A task without a reservation is waitlisted, and its window is the latest one that meets the deadline.
 func DecideTask(now int64, task *ledgerpb.Task, cause Cause) {
-	decision := AddDecision(now, task, umbrav1.Outcome_OUTCOME_DEFERRED, cause)
+	decision := AddDecision(now, task, umbrav1.Outcome_OUTCOME_DEFERRED, cause.OrElse(getDefaultObstacle(task)))
 	decision.Cell = task.Cell
 	if GetReservationEnd(task) <= now {
 		decision.WindowStart, decision.WindowEnd = max(now, ComputeLatestStart(task)), task.Spec.Deadline
@@ -89,6 +87,7 @@ func DecideTask(now int64, task *ledgerpb.Task, cause Cause) {
 		return
 	}
 	decision.Outcome = umbrav1.Outcome_OUTCOME_ACCEPTED
+	SetCause(decision, cause)
 	if len(decision.Changes) == 0 {
 		return
 	}
@@ -99,6 +98,14 @@ func DecideTask(now int64, task *ledgerpb.Task, cause Cause) {
 		requestedRate := max(ComputePeriodicRate(task, change.Requested), availableRate+1)
 		SetCause(decision, cause.OrElse(NewCause(umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_BANDWIDTH, umbrav1.Resource_RESOURCE_BANDWIDTH, requestedRate, availableRate)))
 	}
+}
+
+// getDefaultObstacle returns why a task waits although the budgets have room for it now: its instance was ended, or its next retry makes a new plan.
+func getDefaultObstacle(task *ledgerpb.Task) Cause {
+	if task.Cell == "" && task.Epoch > 0 || task.Spec.ForbidSuspension && ledger.IsStarted(task) {
+		return Cause{Reason: umbrav1.ReasonCode_REASON_CODE_INSTANCE_RESTARTED}
+	}
+	return Cause{Reason: umbrav1.ReasonCode_REASON_CODE_REBALANCED}
 }
 
 // AddDecision gives task, a new record, its next decision, and returns that for the caller to complete.
@@ -140,8 +147,12 @@ func listChanges(now int64, task *ledgerpb.Task) []*ledgerpb.DecisionChange {
 	if ledger.IsBorrowing(task) {
 		changes = append(changes, &ledgerpb.DecisionChange{Kind: umbrav1.ChangeKind_CHANGE_KIND_LEASED_POWER, Requested: spec.Power})
 	}
-	if initial := task.Prediction.GetInitialDuration(); initial != 0 {
-		changes = append(changes, &ledgerpb.DecisionChange{Kind: umbrav1.ChangeKind_CHANGE_KIND_SHORTER_DURATION, Requested: spec.Duration, Granted: initial})
+	if reserved, isShort := ledger.ComputeReservedDuration(task); isShort || task.Prediction.GetInitialDuration() != 0 {
+		granted := ledger.GetInitialDuration(task)
+		if isShort {
+			granted = min(granted, reserved)
+		}
+		changes = append(changes, &ledgerpb.DecisionChange{Kind: umbrav1.ChangeKind_CHANGE_KIND_SHORTER_DURATION, Requested: spec.Duration, Granted: granted})
 	}
 	if hasLongerInterval(task) {
 		changes = append(changes, &ledgerpb.DecisionChange{
@@ -149,13 +160,6 @@ func listChanges(now int64, task *ledgerpb.Task) []*ledgerpb.DecisionChange {
 		})
 	}
 	return changes
-}
-
-// HasUnlistedChange reports whether the task's profile has a kind of change that its decision does not list.
-func HasUnlistedChange(now int64, task *ledgerpb.Task) bool {
-	return slices.ContainsFunc(listChanges(now, task), func(change *ledgerpb.DecisionChange) bool {
-		return !slices.ContainsFunc(task.Decision.GetChanges(), func(listed *ledgerpb.DecisionChange) bool { return listed.Kind == change.Kind })
-	})
 }
 
 // IsAwaitingApproval reports whether the task waits for an operator.

@@ -134,7 +134,7 @@ func (o *occupant) reviseBorrowedLease(now int64, old, task *ledgerpb.Task) bool
 	}
 	lifecycle.ReplaceProfile(now, task, o.profile)
 	// A lease promises no window, so a decision that still describes it stands.
-	if o.powerClaim != (Claim{}) && (task.Decision != old.GetDecision() || LowersPresentPower(now, old, o.profile) || lifecycle.HasUnlistedChange(now, task)) {
+	if o.powerClaim != (Claim{}) && (task.Decision != old.GetDecision() || LowersPresentPower(now, old, o.profile) || ledger.FindUnlistedChange(now, old, task) != 0) {
 		task.Decision = old.GetDecision()
 		lifecycle.DecideTask(now, task, o.powerClaim.Report)
 	}
