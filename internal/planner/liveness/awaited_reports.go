@@ -16,6 +16,13 @@ func (m *Monitor) HasReported(now int64, cellName string) bool {
 	return cell != nil && m.isResponsive(now, cell) && !link.awaitsSchedule && !link.awaitsContactReport
 }
 
+// AwaitsNewAgent reports whether another process has registered for the named cell, and has yet to send its first report.
+// Any other report of the cell is then from the process before it.
+func (m *Monitor) AwaitsNewAgent(cellName string) bool {
+	link := m.cellLinks[cellName]
+	return link.awaitsContactReport && link.hasNewAgent
+}
+
 // HasAcknowledged reports whether the named cell has reported, and has answered a response from after time.
 func (m *Monitor) HasAcknowledged(now int64, cellName string, time int64) bool {
 	return m.HasReported(now, cellName) && m.getConfirmedTime(m.state.Cell(cellName)) > time
