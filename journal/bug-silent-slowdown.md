@@ -25,4 +25,4 @@ Without the fix, the simulation's own rule fails 40 seeds of the quick sets of t
 
 **Cost.** Two bytes a transaction. No further transaction, but 10% more decisions in `stampede` (2.75 to 3.04 a task), and under 2% in the other scenarios. Goodput is within 0.006 of what it was in each. The checks do not show in a profile of the planner.
 
-A decision's time sets the next retry, so seeds take other paths. Contention 84001884, the expected failure of `contention-loses-save`, no longer fails, although nothing here fixes that issue. Save 5203158, one of four failures in 4,000 seeds, shows the same violation and replaces it.
+A decision's time sets the next retry, so seeds take other paths. Contention 84001884 and Save 102000539, the expected failures of `contention-loses-save`, no longer fail, although nothing here fixes that issue. Save 5200757 and 5202021 replace them. Both lose a save; the first of the old ones broke the rule on restarts instead.

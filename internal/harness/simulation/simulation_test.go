@@ -166,8 +166,8 @@ func TestContendedJobsKeepTheirSaves(t *testing.T) {
 	}
 	require.NoError(t, Run(WorkloadSaves, 102000724, nil).Err)
 	require.NoError(t, Run(WorkloadSaves, 102002736, nil).Err)
-	requireKnownViolation(t, WorkloadSaves, 102000539, "contention-loses-save", "save time: epoch 3 on p1-c0 lost 3.75s")
-	requireKnownViolation(t, WorkloadContention, 84001884, "contention-loses-save", "restarts: task 82 ")
+	requireKnownViolation(t, WorkloadSaves, 5200757, "contention-loses-save", "save time: epoch 3 on p0-c2 lost 3.25s")
+	requireKnownViolation(t, WorkloadSaves, 5202021, "contention-loses-save", "save time: epoch 1 on p0-c0 lost 19.5s")
 }
 
 func TestWindowAfterAMaintenanceDoesNotStartOnALostCell(t *testing.T) {
