@@ -9,10 +9,13 @@
 
 **Cause.** The comparison saw only the code of plain functions, and a reload was inferred from the identity of the module's attributes.
 
-**Fix.** One walk finds every function of the file, through wrappers, descriptors and closures. The file is read again if the module has another spec or any new code. If it was saved while this process ran,
-its functions, defaults and constants are compared with the module's.
+**A fix that failed.** It compared the file's functions, defaults and literal constants with the module's. A second tester broke it both ways within an hour: it refused for good an unedited module that changes its own list,
+and missed five more forms of literals. Values cannot show whether a file was edited.
 
-**Options that were dropped.** The cached bytecode has the imported text's constants, but `-B` omits it, and another process can replace it. An audit hook sees only later imports, and slows every audited call.
-Refusing every file that is newer than the process would break notebooks. So a value that the file computes cannot be compared: `executor-misses-computed-edit`.
+**Fix.** A finder in `sys.meta_path` records each file's text just before an import or a reload reads it, and finds nothing itself. Tasks get that text, so an edit needs no refusal.
+A file that was imported earlier is recorded when `umbra` is imported, if it is older than the process or matches its cached bytecode. Otherwise it is refused until a reload.
+The functions' code is compared only if the file has changed since, to recognize an update in place.
 
-**Tests.** `clients/python/tests/test_module_source.py`.
+**Cost.** Each import of a top-level module searches the path twice, and the text of each single-file module stays in memory.
+
+**Tests.** `clients/python/tests/test_module_source.py`. `test_tasks_run_the_code_that_was_submitted` required a refusal of an edited file, and now requires the imported code's result.

@@ -37,10 +37,7 @@ if __name__ == "__main__":
             pathlib.Path(module.__file__).write_text("def mean(values): return 'edited'")
         futures += [executor.submit(statistics.mean, [1, 2]), executor.submit(sorted, [1, 2], key=scale)]
         print([future.result() for future in futures])
-        try:
-            executor.submit(late.mean, [1, 2])
-        except RuntimeError as error:
-            print(error)
+        print(executor.submit(late.mean, [1, 2]).result())
 """
 
 # The job has its own copy of the library, with a data file beside it.
@@ -132,9 +129,9 @@ class ExecutorTest(unittest.TestCase):
 
         output = subprocess.check_output([sys.executable, script, "-1"], env=environment, text=True)
 
-        results, error = output.splitlines()
+        results, late_result = output.splitlines()
         self.assertEqual(results, "['own', 'own', 'own', [2, 1]]")
-        self.assertIn("late.py has changed since it was imported", error)
+        self.assertEqual(late_result, "own")
 
     @unittest.skipUnless(Path("/usr/bin/python3").exists() or os.environ.get("CI") == "true", "jobs have no Python")
     def test_job_keeps_its_own_copy_of_a_library_until_that_is_reloaded(self) -> None:

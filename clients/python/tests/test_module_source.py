@@ -1,6 +1,7 @@
 """The source that the executor sends for a module whose file is edited."""
 
 import importlib
+import importlib.machinery
 import sys
 import tempfile
 import unittest
@@ -18,6 +19,7 @@ SOURCES = {
     "cached function": "import functools\n@functools.cache\ndef scale(x): return x * 10",
     "closure of a decorator": "def wrap(f): return lambda x: f(x)\n@wrap\ndef scale(x): return x * 10",
     "property": "class Model:\n    @property\n    def factor(self): return 10",
+    "computed value": "FACTOR = abs(10)",
     "class attribute": "class Model:\n    factor: int = 10",
     "constant": "FACTORS = {'red': 10}\ndef scale(x): return x * FACTORS['red']",
 }
@@ -25,7 +27,8 @@ SOURCES = {
 # Its values change as it runs, or as its classes are created.
 STATEFUL_SOURCE = """
 import dataclasses, enum
-results, call_count = [], 0
+results, call_count = [4], 0
+results.append(6)
 class Color(enum.Enum):
     RED = 1
 @dataclasses.dataclass(slots=True)
@@ -53,21 +56,24 @@ class ModuleSourceTest(unittest.TestCase):
         importlib.invalidate_caches()
         return importlib.import_module("edited")
 
-    def test_edit_before_the_first_use_is_refused_until_a_reload(self) -> None:
-        for name, source in SOURCES.items():
-            with self.subTest(name):
-                module = self.import_source(source)
-                self.path.write_text(edited := source.replace("10", "99"))
-                with self.assertRaisesRegex(RuntimeError, "has changed since it was imported"):
-                    read_module_source("edited")
-                importlib.reload(module)
-                self.assertEqual(read_module_source("edited").decode(), edited)
+    def test_edit_after_an_unrecorded_import_is_refused_until_a_reload(self) -> None:
+        with mock.patch.object(sys, "meta_path", [importlib.machinery.PathFinder]):
+            module = self.import_source(SOURCES["computed value"])
+        self.path.write_text(edited := SOURCES["computed value"].replace("10", "99"))
+        with self.assertRaisesRegex(RuntimeError, "has changed since it was imported"):
+            read_module_source("edited")
+        importlib.reload(module)
+        self.assertEqual(read_module_source("edited").decode(), edited)
 
-    def test_edit_after_the_first_use_counts_only_after_a_reload(self) -> None:
+    def test_bytecode_shows_that_an_unrecorded_import_is_current(self) -> None:
+        with mock.patch.multiple(sys, meta_path=[importlib.machinery.PathFinder], dont_write_bytecode=False):
+            self.import_source(SOURCES["body"])
+        self.assertEqual(read_module_source("edited").decode(), SOURCES["body"])
+
+    def test_edit_counts_only_after_a_reload(self) -> None:
         for name, source in SOURCES.items():
             with self.subTest(name):
                 module = self.import_source(source)
-                read_module_source("edited")
                 self.path.write_text(edited := source.replace("10", "99"))
                 self.assertEqual(read_module_source("edited").decode(), source)
                 importlib.reload(module)
@@ -75,7 +81,6 @@ class ModuleSourceTest(unittest.TestCase):
 
     def test_code_that_is_replaced_in_place_counts_as_a_reload(self) -> None:
         module = self.import_source(SOURCES["body"])
-        read_module_source("edited")
         self.path.write_text(edited := SOURCES["body"].replace("10", "99"))
         module.scale.__code__ = compile(edited, str(self.path), "exec").co_consts[0]
         self.assertEqual(read_module_source("edited").decode(), edited)
@@ -83,9 +88,3 @@ class ModuleSourceTest(unittest.TestCase):
     def test_variables_are_no_edit(self) -> None:
         self.import_source(STATEFUL_SOURCE).record(1)
         self.assertEqual(read_module_source("edited").decode(), STATEFUL_SOURCE)
-
-    @unittest.expectedFailure  # Known issue: executor-misses-computed-edit.
-    def test_edit_of_a_computed_value_is_refused(self) -> None:
-        self.import_source("FACTOR = abs(10)")
-        self.path.write_text("FACTOR = abs(99)")
-        self.assertRaises(RuntimeError, read_module_source, "edited")
