@@ -127,7 +127,11 @@ func findLinkStep(steps []*ledgerpb.LinkStep, at int64) int {
 }
 
 // SubtractContactTime returns the latest time from which steps plan duration milliseconds of contact until end.
+// A gap without an end counts as contact, since it only marks the time that is not planned yet.
 func SubtractContactTime(steps []*ledgerpb.LinkStep, end, duration int64) int64 {
+	for len(steps) > 0 && steps[len(steps)-1].BitsPerSecond == 0 {
+		steps = steps[:len(steps)-1]
+	}
 	for index := findLinkStep(steps, end-1); index >= 0 && duration > 0; index-- {
 		if step := steps[index]; step.BitsPerSecond > 0 && end-step.Start >= duration {
 			break

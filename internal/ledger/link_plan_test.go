@@ -37,7 +37,7 @@ func TestLinkPlanAnswersUntilItIsReverted(t *testing.T) {
 func TestSubtractContactTimeSkipsGaps(t *testing.T) {
 	t.Parallel()
 	steps := []*ledgerpb.LinkStep{{Start: 10}, {Start: 20, BitsPerSecond: 8}, {Start: 25, BitsPerSecond: 16}, {Start: 30}}
-	for _, test := range []struct{ end, duration, expected int64 }{{8, 3, 5}, {15, 3, 7}, {28, 8, 20}, {28, 9, 9}, {40, 2, 28}, {40, 0, 40}} {
+	for _, test := range []struct{ end, duration, expected int64 }{{8, 3, 5}, {15, 3, 7}, {28, 8, 20}, {28, 9, 9}, {40, 2, 38}, {40, 21, 9}} {
 		if actual := ledger.SubtractContactTime(steps, test.end, test.duration); actual != test.expected {
 			t.Errorf("start = %d for end=%d and duration=%d, expected %d", actual, test.end, test.duration, test.expected)
 		}

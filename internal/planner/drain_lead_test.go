@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/migration"
 )
@@ -60,4 +61,30 @@ func TestGracePeriodForAMaintenanceCountsOnlyContact(t *testing.T) {
 	expectEqual(t, "job is moving 35 s of contact before the window", s.tasks["job"].Move != nil, false)
 	s.advance(7 * second)
 	expectEqual(t, "job is moving 28 s of contact before the window", s.tasks["job"].Move != nil, true)
+}
+
+func TestMaintenanceBeyondTheLinkPlanDrainsNoCellAtItsEnd(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.setLinkPlanSetting(&pb.LinkPlan{Platform: "p0", GroundLink: []*pb.LinkStep{{Start: s.now + 20*second}}})
+	s.scheduleMaintenance("p0-c0", 24*hour, hour)
+
+	s.advance(19 * second)
+
+	expectEqual(t, "is draining", s.state.Cell("p0-c0").Record.Draining, false)
+}
+
+func TestNewLinkPlanEndsADrainThatIsNoLongerDue(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.planGap(20*second, 2*hour)
+	s.scheduleMaintenance("p0-c0", hour, minute)
+	s.advance(15 * second)
+	expectEqual(t, "is draining before the gap", s.state.Cell("p0-c0").Record.Draining, true)
+
+	setting := ledger.NewLinkPlanSetting(&pb.LinkPlan{Platform: "p0"})
+	setting.Revision = s.state.Setting(setting.Key).Revision
+	s.execute(&pb.Command{Kind: &pb.Command_PutSettings{PutSettings: &pb.SettingsCommand{Settings: []*pb.Setting{setting}}}})
+	s.advance(2 * second)
+
+	expectEqual(t, "is draining without that gap", s.state.Cell("p0-c0").Record.Draining, false)
+	expectEqual(t, "number of windows", len(s.state.Cell("p0-c0").Record.MaintenanceWindows), 1)
 }

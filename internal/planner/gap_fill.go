@@ -31,13 +31,16 @@ func (p *Planner) findHorizon(now int64, cell *cellEntry) gaps.Horizon {
 	return gaps.FindHorizon(p.state, cell.Record.Platform, now)
 }
 
-// observeLinkPlans has the cells of each platform with a new plan visited, since its horizon may be open already.
+// observeLinkPlans has the cells of each platform with a new plan visited, since its horizon may be open already, or its drain no longer due.
 func (p *Planner) observeLinkPlans(change *ledger.Change) {
 	for _, setting := range change.Settings {
 		if name, isPlan := ledger.FindPlannedPlatform(setting); isPlan && p.fleet.platforms[name] != nil {
 			for _, cell := range p.fleet.platforms[name].members {
 				cell.gapFill = gapFill{}
 				p.fleet.markChanged(cell)
+				if len(cell.Record.MaintenanceWindows) > 0 {
+					p.maintenance.replannedCells.Insert(cell.name)
+				}
 			}
 		}
 	}

@@ -33,6 +33,8 @@ type maintenanceIndex struct {
 	cells       btree.Set[string]
 	nextCheckAt int64
 	dueCells    commit.CellQueue
+	// replannedCells holds those whose platform has had a new link plan since their last check.
+	replannedCells btree.Set[string]
 }
 
 func (m *maintenanceIndex) observeCell(old, cell *ledgerpb.Cell) {
@@ -40,6 +42,7 @@ func (m *maintenanceIndex) observeCell(old, cell *ledgerpb.Cell) {
 		m.cells.Insert(cell.Name)
 	} else if len(old.GetMaintenanceWindows()) > 0 {
 		m.cells.Delete(old.Name)
+		m.replannedCells.Delete(old.Name)
 	}
 }
 
@@ -222,11 +225,16 @@ func (p *Planner) advanceMaintenance(now int64) {
 		if hasEnded {
 			endMaintenance(record, 1)
 		}
+		// Only a new plan ends a drain early. The data that has left shortens its lead too.
+		isPremature := index.replannedCells.Contains(cell.Name) && record.DrainsForMaintenance && !p.isInDrainLead(now, cell, record.MaintenanceWindows[0])
+		if index.replannedCells.Delete(cell.Name); isPremature {
+			endMaintenance(record, 0)
+		}
 		isDue := p.isDrainDue(now, cell, record)
 		if isDue {
 			record.Draining, record.DrainsForMaintenance = true, true
 		}
-		if hasEnded || isDue {
+		if hasEnded || isPremature || isDue {
 			p.committer.CommitCell(now, record)
 		}
 	})
