@@ -843,3 +843,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | The page misreported gaps, copies and schedules | [bug-dashboard-misreports-state](bug-dashboard-misreports-state.md) |
 | Three messages named a false cause | [bug-messages-misstate-cause](bug-messages-misstate-cause.md) |
 | The tutorials failed when they were pasted | [bug-tutorials-fail-when-pasted](bug-tutorials-fail-when-pasted.md) |
+| An arriving copy suspended a job that filled its cell's heat | [bug-reception-suspends-job](bug-reception-suspends-job.md) |

@@ -150,14 +150,18 @@ func (c *cell) advanceCore(now int64) {
 	}
 	reading := c.reading
 	if !c.hasLease {
-		reading.Power, reading.Heat = 0, 0
+		reading.Power, reading.Heat, reading.OverheadHeat = 0, 0, 0
 	}
 	c.core.SetReading(reading)
 	if c.session != nil && c.session.clock.getOffset() != 0 {
 		c.core.SetClockOffset(c.session.clock.getOffset())
 	}
-	c.core.SetRecentBytes(c.transport.CountAwaitedBytes() + c.meter.addBytes(now, 0))
-	c.core.SetPortLimit(c.flowControl.countHeatingBytes(reading))
+	recentBytes, portLimit := c.transport.CountAwaitedBytes()+c.meter.addBytes(now, 0), c.flowControl.countHeatingBytes(reading)
+	if portLimit == 0 { // The port holds the reception to the overhead, and a job that waited for its end might never start.
+		recentBytes = 0
+	}
+	c.core.SetRecentBytes(recentBytes)
+	c.core.SetPortLimit(portLimit)
 	c.core.Advance(now)
 	if requiredBytes := c.core.TakeSpaceRequirement(); requiredBytes > 0 {
 		if freeBytes, _ := measureFreeSpace(c.directory); freeBytes < requiredBytes {

@@ -15,8 +15,6 @@ const (
 	unlimitedBytes = math.MaxInt64
 	// minReceiveHeat is the heat of the reception that the overhead covers.
 	minReceiveHeat = hardware.OverheadReceiveMilliwatts - 1
-	// overheadRequestPercent of that reception is requested by a cell without other heat. The rest is for bursts and handshakes.
-	overheadRequestPercent = 80
 	// excessPollInterval is how often a cell asks whether it still has more bytes in its last second than its limit.
 	excessPollInterval = 100 * time.Millisecond
 )
@@ -47,18 +45,14 @@ func computeReceiveLimit(reading core.Reading, freeHeat int64) int64 {
 	return int64(float64(reading.LinkRate) * float64(freeHeat) / float64(reading.TransferHeat))
 }
 
-// receivesWithOverhead reports whether the cell's heat limit leaves it less for reception than its overhead has. It requires the mutex.
+// receivesWithOverhead reports whether the cell's jobs leave it less heat for reception than its overhead has. It requires the mutex.
 func (c *cell) receivesWithOverhead() bool {
-	return c.hasLease && c.reading.Heat < minReceiveHeat && c.reading.TransferHeat > minReceiveHeat
+	return c.hasLease && c.core.GetFreeHeat() < minReceiveHeat && c.reading.TransferHeat > minReceiveHeat
 }
 
-// updateRequestRate paces the cell's requests by the heat that its jobs leave, or by that of its overhead. It requires the mutex.
+// updateRequestRate paces the cell's requests by its draw. It requires the mutex.
 func (c *cell) updateRequestRate() {
-	rate := c.draw.ReceiveRate
-	if c.receivesWithOverhead() {
-		rate = computeReceiveLimit(c.reading, 0) * overheadRequestPercent / 100
-	}
-	if rate != c.flowControl.requestRate {
+	if rate := c.draw.ReceiveRate; rate != c.flowControl.requestRate {
 		c.flowControl.requestRate = rate
 		c.receiveLimiter.SetRate(float64(rate))
 	}

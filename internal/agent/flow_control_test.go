@@ -51,3 +51,22 @@ func TestJobGetsHeatOnlyAfterHardwareConfirmsLowerReceiveLimit(t *testing.T) {
 		f.expectPower(testJobPower)
 	})
 }
+
+func TestJobThatFillsTheHeatStartsAndReceivesWithTheOverhead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFakeSensor(t)
+		f.cell.meter.addBytes(f.cell.agent.getTime(), testLinkRate/200)
+
+		f.responses <- &umbrav1.SenseResponse{ConfirmedNumber: (<-f.requests).Number, Readings: []*umbrav1.CellReading{{
+			Cell: testCellName, PowerLimitMilliwatts: testJobPower, SafetyShareIncludesAgent: true,
+			HeatLimitMilliwatts: testJobHeat, TransferHeatMilliwatts: testHeatLimit, BackplaneBitsPerSecond: 8 * testLinkRate,
+		}}}
+		<-f.requests
+
+		f.expectPower(testJobPower)
+		f.expectHeatToReceive(1, true)
+		if rate := f.cell.flowControl.requestRate; rate <= 0 || rate > testLinkRate/100 {
+			t.Errorf("requestRate = %d, expected that of at most 1 W", rate)
+		}
+	})
+}

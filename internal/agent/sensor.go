@@ -225,7 +225,7 @@ func (s *sensor) applyReading(sensed *umbrav1.CellReading) {
 			c.allowance.missingPower.Store(min(overheadPower, max(0, -power, -heat)))
 		}
 		c.setReading(core.Reading{
-			Power: max(0, power), Heat: max(0, heat),
+			Power: max(0, power), Heat: max(0, heat), OverheadHeat: minReceiveHeat,
 			LinkRate: cmp.Or(max(0, sensed.BackplaneBitsPerSecond/8), ledger.DefaultBackplaneRate), TransferHeat: sensed.TransferHeatMilliwatts, IsDegraded: sensed.Degraded,
 		})
 	}

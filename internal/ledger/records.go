@@ -109,5 +109,5 @@ func DescribeTimeout(spec *ledgerpb.Spec) string {
 	if spec.MayOverrun {
 		return "job did not exit by its deadline"
 	}
-	return fmt.Sprintf("job did not exit within max_duration=%v and its deadline", time.Duration(spec.MaxDuration)*time.Millisecond)
+	return fmt.Sprintf("job did not exit within max_duration=%v or by its deadline, whichever came first", time.Duration(spec.MaxDuration)*time.Millisecond)
 }

@@ -10,9 +10,10 @@ import (
 )
 
 const (
-	// While data is arriving, jobs leave the heat for at least 1/minReceiveDivisor
-	// of the link rate, so that a full cell still stores checkpoints.
+	// While data is arriving, jobs above their minimum power leave the heat for 1/minReceiveDivisor of the link rate.
 	minReceiveDivisor = 16
+	// overheadRequestPercent of Reading.OverheadHeat is for requests. The rest is for bursts and handshakes.
+	overheadRequestPercent = 80
 	// receiveMarginPercent of the free heat stays unused, for the bursts of a token bucket.
 	receiveMarginPercent = 10
 	// heatPollInterval is how often a cell that waits for heat to decay looks again.
@@ -30,6 +31,8 @@ type Reading struct {
 	LinkRate int64
 	// TransferHeat is the heat of receiving at LinkRate.
 	TransferHeat int64
+	// OverheadHeat is reserved for reception besides Heat, so that a full cell still stores checkpoints.
+	OverheadHeat int64
 	// IsDegraded means that the cell is about to fail.
 	IsDegraded bool
 }
@@ -127,14 +130,15 @@ func (c *Cell) enforceLimits() {
 	b := &c.budget
 	b.wakeAt = Never
 	limit := load{b.reading.Power, b.reading.Heat}
+	preferredHeat := limit.heat
 	if c.store.receptionCount > 0 {
-		limit.heat = max(0, limit.heat-b.reading.TransferHeat/minReceiveDivisor)
+		preferredHeat = max(0, limit.heat-b.reading.TransferHeat/minReceiveDivisor)
 	}
 	// Heat that has not decayed delays an increase, but takes nothing from a job.
 	recentHeat := b.reading.computeTransferHeat(max(b.recentBytes, b.portLimit))
 	presentLimit := c.subtractDrains(load{limit.power, min(limit.heat, max(b.granted.heat, b.reading.Heat-recentHeat))})
 	jobHeat, isIncreaseDelayed := b.demand.heat, false
-	if b.demand.fitsIn(presentLimit) {
+	if b.demand.fitsIn(presentLimit) && b.demand.heat <= preferredHeat {
 		c.applyGrants(c.visitedJobs, nil)
 		if c.IsShedding() { // A cut has ended.
 			c.applyGrants(c.jobs.all, nil)
@@ -142,7 +146,7 @@ func (c *Cell) enforceLimits() {
 	} else {
 		jobs := slices.DeleteFunc(slices.Clone(c.jobs.all), func(j *job) bool { return j.demand == load{} && j.granted == load{} })
 		grants := computeSheddingGrants(jobs, limit)
-		jobHeat = sumLoads(grants).heat
+		jobHeat = throttleGrants(jobs, grants, preferredHeat)
 		presentGrants := grants
 		if isIncreaseDelayed = !sumLoads(grants).fitsIn(presentLimit); isIncreaseDelayed {
 			// Increases wait, so that a new job does not displace one that runs.
@@ -165,17 +169,34 @@ func (c *Cell) enforceLimits() {
 	}
 }
 
-// computeReceiveRate returns the rate whose heat fits in freeHeat. If isIncreaseDelayed, a job
+// computeReceiveRate returns the rate whose heat fits in freeHeat, or in the overhead. If isIncreaseDelayed, a job
 // waits for the heat of the recent bytes to decay, so the rate leaves room for that heat too.
 func (b *budget) computeReceiveRate(isIncreaseDelayed bool) int64 {
 	freeHeat := b.freeHeat
 	if freeHeat >= b.reading.TransferHeat {
 		return b.reading.LinkRate
 	}
+	if freeHeat < b.reading.OverheadHeat {
+		return b.reading.LinkRate * min(b.reading.OverheadHeat*overheadRequestPercent/100, b.reading.TransferHeat) / b.reading.TransferHeat
+	}
 	if isIncreaseDelayed {
 		freeHeat = max(0, freeHeat-b.reading.computeTransferHeat(b.recentBytes))
 	}
 	return b.reading.LinkRate * (freeHeat * (100 - receiveMarginPercent) / 100) / b.reading.TransferHeat
+}
+
+// throttleGrants lowers grants, the last first, until their heat is at most maxHeat, and returns that heat.
+// It takes no job below its minimum power: no reservation holds the heat of reception, so that must not suspend one.
+func throttleGrants(jobs []*job, grants []load, maxHeat int64) int64 {
+	heat := sumLoads(grants).heat
+	for index := len(jobs) - 1; index >= 0 && heat > maxHeat; index-- {
+		if j, grant := jobs[index], grants[index]; grant.heat > 0 {
+			power := j.demand.scaleToFit(load{grant.power, max(0, grant.heat+maxHeat-heat)}).power
+			grants[index] = j.demand.scaleTo(max(power, j.getMinimumPower()))
+			heat += grants[index].heat - grant.heat
+		}
+	}
+	return heat
 }
 
 func sumLoads(loads []load) (total load) {

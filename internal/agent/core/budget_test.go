@@ -121,6 +121,23 @@ func TestFullCellShedsHeatToReceive(t *testing.T) {
 	h.expectPower(1_000 * watt)
 }
 
+func TestReceptionSuspendsNoJob(t *testing.T) {
+	for minPower, usableHeat := range map[int64]int64{96 * watt: 3_600, 100 * watt: 800} {
+		fixed, critical := newTask(1, 900*watt, hour), newTask(2, 100*watt, hour)
+		critical.Spec.MinPower, critical.Spec.Priority = minPower, umbrav1.Priority_PRIORITY_CRITICAL
+		h, reading := newHarness(t, fixed, critical, newObject(3, nil)), defaultReading
+		reading.OverheadHeat = watt
+		h.cell.SetReading(reading)
+
+		h.cell.BeginPush(3, "a")
+		h.cell.Advance(h.now)
+
+		if h.expectPower(900*watt + minPower); h.draw.ReceiveRate != linkRate*usableHeat/reading.TransferHeat {
+			t.Errorf("receive rate = %d, expected that of %d mW", h.draw.ReceiveRate, usableHeat)
+		}
+	}
+}
+
 func TestDrawNeverExceedsReading(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
 		h, reading := newHarness(t, newObject(100, nil)), defaultReading

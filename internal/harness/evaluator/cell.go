@@ -4,6 +4,7 @@ import (
 	"time"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/hardware"
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -97,7 +98,7 @@ func (c *cell) advance() {
 	r := c.run
 	c.senseLimit()
 	c.core.SetReading(core.Reading{
-		Power: c.limit.Power, Heat: c.limit.Heat,
+		Power: c.limit.Power, Heat: c.limit.Heat, OverheadHeat: hardware.OverheadReceiveMilliwatts,
 		LinkRate: int64(r.fleet.BackplaneBitsPerSecond / 8), TransferHeat: scenario.ToMilliwatts(r.fleet.TransferHeatWatts),
 	})
 	c.core.SetRecentBytes(int64(c.incomingRate * core.HeatDecayTime))
