@@ -26,7 +26,7 @@ The sweeps then found these:
 | Cause | Change |
 | --- | --- |
 | A task with slack started at once in the memory of an unsaved lease, since it fitted nowhere later (`eviction-ignores-slack`) | It waits while its slack outlasts the save. |
-| A job with `forbid_suspension` was placed directly before a window without slack | It needs up to 15 s of its stop reserve, unless the cell's limits are what is short. Requiring all of it kept jobs from ever starting before an eclipse. |
+| A job with `forbid_suspension` was placed directly before a window without slack | It needs up to 15 s of its stop reserve, unless the cell's limits are what is short. Requiring all of it kept jobs from ever starting before an eclipse. An independent test then showed [that it must exclude no task](bug-stop-reserve-rejects-fitting-task.md). |
 | Such a job was behind, and got no signal since it might yet exit | It saves if a restart fits. Without that condition, a job that would have finished was rejected. |
 | A drained job without a target ran into the maintenance | It saves just before, if it can restart in time. |
 | An evacuation that found no holders delayed the job's save, which needs none. A frozen job was fenced during that delay | It delays only itself, and a frozen job has its save time. |

@@ -114,7 +114,6 @@ func (p *Planner) adaptDemand(now int64, task *ledgerpb.Task, demand *timeline.D
 		demand.Work += computeWork(task.Spec, min(stagingTime, max(maxSuggestionHorizon, task.Spec.Deadline-now)))
 		demand.End -= p.computeMoveAllowance(task, cell)
 	}
-	demand.Work += task.Spec.Power * computeRequiredStopReserve(task, cell, demand)
 	demand.Footprint = p.computeFootprint(task, cell)
 	if ledger.IsStarted(task) {
 		// A move occupies its target from its beginning.
@@ -122,6 +121,26 @@ func (p *Planner) adaptDemand(now int64, task *ledgerpb.Task, demand *timeline.D
 	}
 	cell.avoidFall(now, task, demand)
 	demand.Headroom.Heat += cell.getTransferHeadroom(task.Spec.Heat)
+	p.requireStopReserve(task, cell, demand)
+}
+
+// requireStopReserve adds computeRequiredStopReserve to demand, which is that of a new instance of task on cell.
+// It does so only if the task can reserve such a window there at once, so the reserve may delay a task but excludes none.
+func (p *Planner) requireStopReserve(task *ledgerpb.Task, cell *cellEntry, demand *timeline.Demand) {
+	reserve := computeRequiredStopReserve(task, cell, demand)
+	if reserve == 0 {
+		return
+	}
+	if rank := p.classifyTask(task, p.getTenant(task.Tenant)); task.StartedAt == 0 && rank != ledger.RankCritical && (rank < ledger.RankExcess || !p.isBacklogShort()) {
+		return
+	}
+	budget, longer := cell.Timeline.Clone(), *demand
+	ledger.AddReservations(&budget, task, cell.name, -1)
+	longer.Work, longer.LatestStart = demand.Work+task.Spec.Power*reserve, task.Spec.Deadline-lifecycle.RejectionMargin
+	p.committer.AddCost(1)
+	if _, isFound := p.fitAroundDrains(cell, &budget, &longer, nil); isFound {
+		demand.Work = longer.Work
+	}
 }
 
 // getTransferHeadroom returns the heat that a new instance which makes heat leaves free for the cell's transfers.

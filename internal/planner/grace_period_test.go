@@ -49,6 +49,22 @@ func TestJobWithSlackStartsOnlyWhereItHasItsStopReserve(t *testing.T) {
 	expectEqual(t, "start of the job", job.Decision.WindowStart, lifecycle.GetReservationEnd(next))
 }
 
+func TestStopReserveExcludesNoTaskThatFitsOnlyWithoutIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		windowDuration int64
+		option         specOption
+	}{"no later window": {2 * hour, asProgram}, "a batch task reserves none": {minute, asBatch}} {
+		t.Run(name, func(t *testing.T) {
+			s := newTestShard(t, 3, 1)
+			s.submit("next", 1500, test.windowDuration, test.windowDuration+15*second, asCritical, withoutSuspension, onPlatform("p0"), startingAt(s.now+14*second))
+
+			s.submit("job", 1000, 6*second, hour, asProgram, test.option, mayOverrun, withoutSuspension, withGracePeriod(20*second), onPlatform("p0"))
+
+			s.expectFirstInstanceRunning("job")
+		})
+	}
+}
+
 // newShardWithWindowBehindJob returns a shard whose task "job" forbids suspension, and has just done its work without exiting. The window of "next" leaves it no extension.
 func newShardWithWindowBehindJob(t *testing.T) *testShard {
 	s := newTestShard(t, 3, 1)
@@ -195,4 +211,16 @@ func TestRestartedOverrunPostponesNoWindowForLessWorkThanItsGracePeriod(t *testi
 	s := newShardWithShortLease(t, 1500, 0)
 
 	expectEqual(t, "version of the window's decision", s.tasks["window"].Decision.Version, 1)
+}
+
+func TestWindowsChangeTheirOrderForASave(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	job := s.submit("job", 100, 10*second, hour, mayOverrun, withGracePeriod(2*second), withMemory(cellMemory), onPlatform("p0"))
+	start := lifecycle.GetReservationEnd(job) + 1200
+	s.submit("first", 100, 24*second, 55*second, withMemory(cellMemory), onPlatform("p0"), startingAt(start))
+	s.submit("second", 100, 12*second, 48*second, withMemory(cellMemory), onPlatform("p0"), startingAt(start+100))
+
+	s.awaitSave("job", 12*second)
+
+	require.ExpectedFailure(t, "contention-loses-save", checkEqual("whether the lease lasts for the grace period", lifecycle.GetReservationEnd(s.tasks["job"]) >= s.now+1900, true))
 }

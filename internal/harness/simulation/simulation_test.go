@@ -167,7 +167,6 @@ func TestContendedJobsKeepTheirSaves(t *testing.T) {
 	require.NoError(t, Run(WorkloadSaves, 102000724, nil).Err)
 	require.NoError(t, Run(WorkloadSaves, 102002736, nil).Err)
 	requireKnownViolation(t, WorkloadSaves, 5200757, "contention-loses-save", "save time: epoch 3 on p0-c2 lost 3.25s")
-	requireKnownViolation(t, WorkloadSaves, 5202021, "contention-loses-save", "save time: epoch 1 on p0-c0 lost 19.5s")
 }
 
 func TestWindowAfterAMaintenanceDoesNotStartOnALostCell(t *testing.T) {
