@@ -33,3 +33,8 @@ The three property tests draw new inputs in each run. Each passed 10,000 checks.
 ## Wrong guess
 
 A partner seemed to need its inputs before the gap, so a test was made to wait for that, and always timed out. A partner stages them only when it is offered the job.
+
+## A restarted server's port was in use
+
+`TestKeyRotationInvalidatesEarlierTokensOnlyWhenItFinishes` failed once, on a busy host, because its server could not listen again on an address of its own. `Close` closes the listener before it returns.
+The likely cause, which was not reproduced, is a child of a parallel test that held the descriptor between its fork and its exec. The harness now repeats that `listen` for up to 10 s.

@@ -118,6 +118,9 @@ The first 270 s of the fresh seed 9203, which have about 600 requests/s, alterna
 The kept windows and the early goodput are worse than in 0.4.0. The evaluator does not show the first as a trend. On three missions of 48 cells, 0.4.0 and 2806f916 kept 99.6% and 98.9%, 98.7% and 99.7%, and 99.7% and 99.5%.
 In both, most revoked windows are those of a dominant tenant, which a higher rank takes as documented.
 
+On real processes, the whole mission at 23618214 kept 95.3% of 20,295 windows. Of the 950 others, 880 went to a limit that fell without a forecast, 544 of them for heat, which the evaluator does not model.
+That fuller cells leave less margin for this is an inference. The same run held every promise, with a goodput of 0.789 and a p99 of 72 ms, on a host that withheld 5%. One evacuated job was paused for 19 s, which was not traced.
+
 Critical work fell from 0.93 to 0.88 and from 0.95 to 0.85 in two of those missions. In the second, which was traced, all of the loss is one tenant's tasks beyond its critical share, which rank as excess. Other tenants' work gained what it lost.
 
 A full shard keeps its speed. In `umbra bench --duration 12s --eclipse` at 20,000 requests/s, alternately on 32 idle cores, the p99 was 147, 21 and 24 ms at 70a070e9, and 27, 25 and 23 at 73fc0d23.

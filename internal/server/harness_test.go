@@ -2,12 +2,14 @@ package server
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -103,7 +105,12 @@ func (c *testCluster) addNode(name string) *testNode {
 	injector, reserved := fault.NewInjector(), listener
 	listen := func(network, address string) (net.Listener, error) {
 		if reserved == nil {
-			return injector.ListenNetwork(network, address)
+			// A child that another test has forked holds the closed listener until its exec.
+			for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(10 * time.Millisecond) {
+				if reopened, err := injector.ListenNetwork(network, address); !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(deadline) {
+					return reopened, err
+				}
+			}
 		}
 		reserved = nil
 		return injector.WrapListener(listener), nil
