@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -120,5 +121,31 @@ func TestUploadKeepsItsStagingCellInACrosslinkGapUnlessAnotherIsFaster(t *testin
 				t.Errorf("replicas = %v, initially %v, expected isKept=%t", actual, cells, test.isKept)
 			}
 		})
+	}
+}
+
+func TestIngestBehindAFailedCrosslinkBecomesAnUpload(t *testing.T) {
+	d := newDataPlane(t, 4, 2)
+	id := d.createArtifactOn("p0-c0").Id
+	isOnOrigin := func(replica *pb.Replica) bool { return strings.HasPrefix(replica.Cell, "p0") && !replica.Retiring }
+
+	for attempt := 0; slices.ContainsFunc(d.createArtifactOn("p0-c0").Replicas, isOnOrigin); attempt++ {
+		if attempt == 3 {
+			t.Fatalf("replicas = %v after three attempts, expected none on p0", d.state.Object(id).Replicas)
+		}
+		for _, replica := range d.state.Object(id).Replicas {
+			if !isOnOrigin(replica) {
+				d.planner.Execute(d.now, &pb.Command{Kind: &pb.Command_Report{Report: newReplicaFailureReport("p0-c0", id, replica.Cell)}})
+			}
+		}
+	}
+}
+
+func TestIngestWaitsForThePlannedEndOfACrosslinkGap(t *testing.T) {
+	d := newDataPlane(t, 4, 2)
+	d.replaceLinkPlan(&pb.LinkPlan{Platform: "p0", Crosslink: d.listAlternatingSteps(0, 10*minute)})
+
+	if object := d.createArtifactOn("p0-c0"); ledger.GetActiveOrigin(object) != "p0-c0" {
+		t.Errorf("object = %v, expected a replica on its origin", object)
 	}
 }

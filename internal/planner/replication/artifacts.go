@@ -141,7 +141,7 @@ func (m *Manager) createArtifact(now int64, command *ledgerpb.ArtifactCommand, e
 			return commit.Refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "the shard is being restored, and does not know yet whether cells still hold artifact %q", command.Name)
 		}
 		if !m.hasNoCopy(existing) {
-			return m.renewArtifact(now, m.relocateUpload(now, m.restoreOrigin(now, existing, create)))
+			return m.renewArtifact(now, m.relocateUpload(now, m.reviewOrigin(now, existing, create)))
 		}
 	}
 	used := m.artifactUsage[command.Tenant]

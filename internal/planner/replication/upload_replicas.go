@@ -66,15 +66,18 @@ func (m *Manager) awaitsCrosslink(now int64, object *ledgerpb.Object, senderCell
 	if gapEnd == now {
 		return false
 	}
-	linkedCount := 0
-	for _, other := range m.platforms {
-		if !other.IsIsolated(now) {
-			linkedCount++
-		}
-	}
 	rate := ledger.FindLinkRate(m.state.LinkPlan(platform.Name).GetGroundLink(), now)
 	if rate == 0 || rate == ledger.UnplannedRate {
 		rate = assumedUplinkRate
 	}
-	return linkedCount < 2 || gapEnd-now <= max(minCrosslinkWait, object.ReservedBytes/max(1, rate/8000))
+	return m.countLinkedPlatforms(now) < 2 || gapEnd-now <= max(minCrosslinkWait, object.ReservedBytes/max(1, rate/8000))
+}
+
+func (m *Manager) countLinkedPlatforms(now int64) (count int) {
+	for _, platform := range m.platforms {
+		if !platform.IsIsolated(now) {
+			count++
+		}
+	}
+	return count
 }
