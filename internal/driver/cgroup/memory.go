@@ -90,6 +90,23 @@ func (g *Group) CountMemoryKills() int64 {
 	return int64(killCount)
 }
 
+// FindOwnKillCounter returns a file whose field oom_kill counts the kernel's kills of processes in this process's memory cgroup,
+// but not in its children. That needs no delegation. It returns "" if there is none, as for the root of version 2.
+func FindOwnKillCounter() string {
+	own := FindOwnPaths("memory")
+	directory, fileName := own["memory"], "memory.oom_control"
+	if own.IsUnified() {
+		directory, fileName = own[Unified], "memory.events.local"
+	}
+	// A cgroup without the memory controller is part of its parent.
+	for ; strings.HasPrefix(directory, MountPoint); directory = filepath.Dir(directory) {
+		if path := filepath.Join(directory, fileName); unix.Access(path, unix.R_OK) == nil {
+			return path
+		}
+	}
+	return ""
+}
+
 // HasReachedMemoryLimit reports whether the group has run out of memory at its own limit, and not at that of the host or an ancestor.
 func (g *Group) HasReachedMemoryLimit() bool {
 	if g.Paths.IsUnified() {

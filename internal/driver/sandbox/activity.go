@@ -11,8 +11,10 @@ import (
 // timer for all jobs, and a system call for each cgroup, or for each process of a job without one.
 type activityWatcher struct {
 	hasWatches wait.Signal
-	mutex      sync.Mutex
-	watches    map[*activityWatch]bool
+	// countHostEvents may be nil. A change of its result counts as activity of every job.
+	countHostEvents func() int64
+	mutex           sync.Mutex
+	watches         map[*activityWatch]bool
 }
 
 type activityWatch struct {
@@ -22,8 +24,8 @@ type activityWatch struct {
 	signals     []wait.Signal
 }
 
-func startActivityWatcher(interval time.Duration) *activityWatcher {
-	w := &activityWatcher{hasWatches: wait.NewSignal(), watches: map[*activityWatch]bool{}}
+func startActivityWatcher(interval time.Duration, countHostEvents func() int64) *activityWatcher {
+	w := &activityWatcher{hasWatches: wait.NewSignal(), countHostEvents: countHostEvents, watches: map[*activityWatch]bool{}}
 	go func() {
 		for range w.hasWatches {
 			for sleepUntilTick(interval); w.notifyActiveJobs(); {
@@ -43,8 +45,12 @@ func sleepUntilTick(interval time.Duration) {
 func (w *activityWatcher) notifyActiveJobs() bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	var hostEventCount int64
+	if w.countHostEvents != nil {
+		hostEventCount = w.countHostEvents()
+	}
 	for watch := range w.watches {
-		if count := watch.readCounter(); count != watch.lastCount {
+		if count := watch.readCounter() + time.Duration(hostEventCount); count != watch.lastCount {
 			watch.lastCount = count
 			for _, signal := range watch.signals {
 				signal.Notify()

@@ -23,7 +23,7 @@ func (j *job) findDamage(commandExit *Exit) *Exit {
 		return nil
 	}
 	if commandExit != nil {
-		exit := cmp.Or(j.findMemoryKill(), j.checkPolledExit(commandExit), j.checkStorage())
+		exit := cmp.Or(j.findMemoryKill(), j.checkPolledExit(), j.checkStorage())
 		// A failure commits nothing and keeps its own status, unless it answers the stop signal.
 		if exit == nil && (*commandExit == Exit{} || j.directive.Signal != 0) {
 			return j.fullDisk.checkWrites()
@@ -49,10 +49,12 @@ func (j *job) checkFullDisk() *Exit {
 	return nil
 }
 
-// findMemoryKill returns the exit of a job in whose cgroup the kernel has killed a process, or nil. With version 1 the others keep running.
+// findMemoryKill returns the exit of a job of which the kernel has killed a process, or nil. Only cgroup version 2 kills the others too.
 func (j *job) findMemoryKill() *Exit {
 	switch {
-	case j.group == nil || j.group.CountMemoryKills() == 0:
+	case j.group == nil:
+		return j.hostKills.checkKills(j.tree)
+	case j.group.CountMemoryKills() == 0:
 		return nil
 	case j.group.HasReachedMemoryLimit():
 		return &Exit{Code: killedCode, Failure: fmt.Sprintf("the kernel killed the job for exceeding its memory_bytes=%d", j.setup.MemoryBytes), IsOutOfMemory: true}
@@ -69,22 +71,15 @@ func (j *job) findRefusedMemory(exit *Exit) *Exit {
 		j.interceptor.refusedMemoryBytes.Load(), j.setup.MemoryBytes)}
 }
 
-// checkPolledExit checks the memory of a job without a cgroup whose command has ended with exit.
-func (j *job) checkPolledExit(exit *Exit) *Exit {
-	switch {
-	case j.group != nil:
-		return nil
-	case exit.Code == killedCode && countHostMemoryKills() > j.hostMemoryKillCount: // A shell passes on the status of a killed child.
-		return new(hostMemoryExit)
-	case j.engine != nil:
+// checkPolledExit checks the memory of a job without a cgroup whose command has ended.
+func (j *job) checkPolledExit() *Exit {
+	if j.group != nil || j.engine != nil {
 		return nil
 	}
 	var usedBytes int64
 	j.memory.runInside(func() { usedBytes = measureKernelObjects() })
 	return j.compareMemory(usedBytes)
 }
-
-func countHostMemoryKills() int64 { return sumFields("/proc/vmstat", "oom_kill") }
 
 // maxScratchExcess is more than a job writes between two checks of its memory.
 const maxScratchExcess = 4 << 30

@@ -3,9 +3,12 @@ package sandbox
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/driver/cgroup"
@@ -56,25 +59,59 @@ func TestKillForAnAncestorsMemoryIsAHostFault(t *testing.T) {
 func TestKillOfAPolledJobsChildIsAHostFault(t *testing.T) {
 	delegated, err := cgroup.Claim()
 	sandboxtest.SkipIfUnavailable(t, err)
-	parent := require.Value(cgroup.CreateParent(delegated))
-	t.Cleanup(func() { require.NoError(t, parent.Remove()) })
-	// The supervisor does not know this group, which stands for the host.
-	host := require.Value(parent.CreateGroup(64<<20, MaxProcessCount))
-	t.Cleanup(func() { require.NoError(t, host.Remove()) })
-	if delegated.IsUnified() {
-		t.Skip("memory.oom.group would kill the command too")
+	if delegated.IsUnified() || sumFields("/proc/meminfo", "SwapTotal") > 0 {
+		t.Skip("memory.oom.group would kill the command too, or the kernel would swap")
 	}
-	p := startProgram(t, allocateInChild, 1<<30, 1<<20)
+	// The supervisor and its jobs start in a group that stands for the host, so the test runs in a process of its own.
+	const childVariable = "TEST_HOST_CGROUP"
+	if os.Getenv(childVariable) == "" {
+		parent := require.Value(cgroup.CreateParent(delegated))
+		t.Cleanup(func() { require.NoError(t, parent.Remove()) })
+		host := require.Value(parent.CreateGroup(256<<20, MaxProcessCount))
+		t.Cleanup(func() { require.NoError(t, host.Remove()) })
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", "-test.timeout=2m")
+		child.Env = append(os.Environ(), childVariable+"="+host.Paths["memory"])
+		if output, err := child.CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, output)
+		}
+		return
+	}
+	require.NoError(t, writeText(os.Getenv(childVariable)+"/cgroup.procs", fmt.Sprint(os.Getpid())))
+	neighbor := startProgram(t, `
+if os.fork() == 0:
+    print("ready")
+    while not os.path.exists("proceed"): time.sleep(0.01)
+else: os.wait()`, 1<<30, 1<<20)
+	require.WaitUntil(t, "the neighbor is ready", func() bool { return strings.Contains(neighbor.readOutput(), "ready") })
+
+	for _, ending := range []string{"", "os._exit(1)", "time.sleep(600)"} {
+		p := startProgram(t, "if os.fork() == 0: memory = b'x' * (512 * MIB)\nelse: os.wait()\n"+ending, 1<<30, 1<<20)
+		if exit := p.Wait(); exit != hostMemoryExit {
+			t.Errorf("with the ending %q, exit = %+v, expected %+v", ending, exit, hostMemoryExit)
+		}
+	}
+
+	neighbor.pause() // A pause checks for kills.
+	neighbor.Resume()
+	require.NoError(t, os.WriteFile(filepath.Join(neighbor.directory, "proceed"), nil, 0o644))
+	neighbor.requireSuccess()
+}
+
+func TestKilledChildIsNoticedBeforeItIsReaped(t *testing.T) {
+	t.Parallel()
+	p := startProgram(t, "if os.fork() == 0: print('ready')\nhold()", 64<<20, 1<<20)
 	require.WaitUntil(t, "the program is ready", func() bool { return strings.Contains(p.readOutput(), "ready") })
-	require.NoError(t, writeText(host.Paths["memory"]+"/cgroup.procs", fmt.Sprint(p.findCommandID())))
-
-	require.NoError(t, os.WriteFile(filepath.Join(p.directory, "proceed"), nil, 0o644))
-
-	var violation error
-	if exit := p.Wait(); exit != hostMemoryExit {
-		violation = fmt.Errorf("exit = %+v after %d kills, expected %+v", exit, host.CountMemoryKills(), hostMemoryExit)
+	tree := &processTree{initID: p.initID}
+	previous := readChildFaults(tree)
+	if hasLostProcess(previous, readChildFaults(tree)) {
+		t.Error("hasLostProcess() = true before the kill")
 	}
-	require.ExpectedFailure(t, "polled-job-misses-host-kill", violation)
+
+	require.NoError(t, unix.Kill(listChildren(p.findCommandID())[0], unix.SIGKILL))
+
+	if !hasLostProcess(previous, readChildFaults(tree)) {
+		t.Error("hasLostProcess() = false after the kill")
+	}
 }
 
 func TestJobIsKilledBeforeAWriteToItsScratchDirectoryFails(t *testing.T) {

@@ -95,8 +95,7 @@ type job struct {
 	reportedCPUTime, throttledTime   time.Duration
 	// isReportDue is set from a directive, or from the use of CPU time, until a report that shows none.
 	isReportDue bool
-	// hostMemoryKillCount is countHostMemoryKills at the start of the command.
-	hostMemoryKillCount int64
+	hostKills   hostKillDetector
 }
 
 // runJob serves one control socket, and returns once nothing of its sandbox is left.
@@ -344,7 +343,7 @@ func (j *job) startCommand() *Exit {
 	if j.directive.Signal != 0 {
 		return &Exit{Code: signalCodeBase + int(j.directive.Signal)}
 	}
-	j.hostMemoryKillCount = countHostMemoryKills()
+	j.findMemoryKill()                              // Earlier kills are not the job's.
 	j.storage.measureBytes(j.setup.ExemptsOverhead) // The next measurement counts the job's growth from this one.
 	j.fullDisk.checkWrites()
 	if err := j.launchCommand(); err != nil {

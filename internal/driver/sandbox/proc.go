@@ -31,6 +31,8 @@ type process struct {
 	startTime               int64
 	// childTime is the CPU time of the descendants that the process has reaped.
 	childTime, ownTime time.Duration
+	// childFaultCount is the minor page faults of those descendants.
+	childFaultCount int64
 }
 
 func getProcDirectory(id int) string { return "/proc/" + strconv.Itoa(id) }
@@ -100,7 +102,7 @@ func readProcess(id int) (p process, exists bool) {
 
 func parseProcess(id int, stat string) (p process, ok bool) {
 	// The job chooses the command name, which ends at the last parenthesis. These are the field numbers of proc_pid_stat(5).
-	const state, parentID, sessionID, userTime, systemTime, childUserTime, childSystemTime, threadCount, startTime = 3, 4, 6, 14, 15, 16, 17, 20, 22
+	const state, parentID, sessionID, childFaults, userTime, systemTime, childUserTime, childSystemTime, threadCount, startTime = 3, 4, 6, 11, 14, 15, 16, 17, 20, 22
 	fields := strings.Fields(stat[strings.LastIndexByte(stat, ')')+1:])
 	if len(fields) <= startTime-state {
 		return process{}, false
@@ -108,7 +110,7 @@ func parseProcess(id int, stat string) (p process, ok bool) {
 	getField := func(number int) int64 { return parseInteger(fields[number-state]) }
 	return process{
 		id: id, state: fields[0], parentID: int(getField(parentID)), sessionID: int(getField(sessionID)),
-		threadCount: int(getField(threadCount)), startTime: getField(startTime),
+		threadCount: int(getField(threadCount)), startTime: getField(startTime), childFaultCount: getField(childFaults),
 		ownTime:   time.Duration(getField(userTime)+getField(systemTime)) * clockTick,
 		childTime: time.Duration(getField(childUserTime)+getField(childSystemTime)) * clockTick,
 	}, true

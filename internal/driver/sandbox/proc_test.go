@@ -15,8 +15,8 @@ func FuzzParseProcess(f *testing.F) {
 	f.Add("sh")
 	f.Add("a) Z 9 9 9\n(")
 	f.Fuzz(func(t *testing.T, name string) {
-		expected := process{id: 7, state: "R", parentID: 2, sessionID: 4, threadCount: 3, startTime: 555, childTime: 110 * time.Millisecond, ownTime: 170 * time.Millisecond}
-		if p, ok := parseProcess(7, "7 ("+name+") R 2 3 4 0 -1 64 1 1 1 1 8 9 5 6 20 0 3 0 555 100 10\n"); !ok || p != expected {
+		expected := process{id: 7, state: "R", parentID: 2, sessionID: 4, threadCount: 3, startTime: 555, childFaultCount: 12, childTime: 110 * time.Millisecond, ownTime: 170 * time.Millisecond}
+		if p, ok := parseProcess(7, "7 ("+name+") R 2 3 4 0 -1 64 1 12 1 1 8 9 5 6 20 0 3 0 555 100 10\n"); !ok || p != expected {
 			t.Errorf("process = %+v, %t, expected %+v", p, ok, expected)
 		}
 		parseProcess(7, name)

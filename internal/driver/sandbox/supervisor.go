@@ -53,7 +53,7 @@ func runSupervisor() error {
 	}
 	s := &supervisor{
 		reaper: startReaper(), jobs: map[uint64]*job{},
-		polledWatcher: startActivityWatcher(memoryCheckInterval), cgroupWatcher: startActivityWatcher(storageCheckInterval),
+		polledWatcher: startActivityWatcher(memoryCheckInterval, countHostMemoryKills), cgroupWatcher: startActivityWatcher(storageCheckInterval, nil),
 	}
 	s.serveConnection(socket)
 	if s.parent != nil {

@@ -1,0 +1,67 @@
+package sandbox
+
+import (
+	"cmp"
+	"strconv"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kobalt-orbital/umbra/internal/driver/cgroup"
+)
+
+// findKillCounter returns the file that counts the kernel's kills of jobs without a cgroup, which are in that of the supervisor.
+var findKillCounter = sync.OnceValue(func() string { return cmp.Or(cgroup.FindOwnKillCounter(), "/proc/vmstat") })
+
+func countHostMemoryKills() int64 { return sumFields(findKillCounter(), "oom_kill") }
+
+// hostKillDetector tells whether the kernel may have killed a process of a job without a cgroup. The kernel's count names
+// no victim, so a kill is taken for the job's if one of its processes has ended between the same two checks. It is safe for concurrent use.
+type hostKillDetector struct {
+	mutex     sync.Mutex
+	killCount int64
+	// childFaults has each process, as of a time before killCount was read. The value grows whenever the process reaps a child.
+	childFaults map[processKey]int64
+	isKilled    bool
+}
+
+// checkKills returns hostMemoryExit or nil. Its first call must precede the job's command.
+func (d *hostKillDetector) checkKills(tree *processTree) *Exit {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	childFaults, killCount := readChildFaults(tree), countHostMemoryKills()
+	if d.childFaults != nil && killCount > d.killCount && hasLostProcess(d.childFaults, readChildFaults(tree)) {
+		d.isKilled = true
+	}
+	d.childFaults, d.killCount = childFaults, killCount
+	if d.isKilled {
+		return new(hostMemoryExit)
+	}
+	return nil
+}
+
+func readChildFaults(tree *processTree) map[processKey]int64 {
+	initProcess, _ := readProcess(tree.initID)
+	childFaults := map[processKey]int64{}
+	for _, p := range append(tree.listProcesses(), initProcess) {
+		childFaults[processKey{p.id, p.startTime}] = p.childFaultCount
+	}
+	return childFaults
+}
+
+// hasLostProcess reports whether a process has ended between two results of readChildFaults, or is being killed.
+func hasLostProcess(previous, present map[processKey]int64) bool {
+	for key := range previous {
+		if _, isAlive := present[key]; !isAlive {
+			return true
+		}
+	}
+	for key, faultCount := range present {
+		// The kernel counts a kill and sends its signal under a lock that this read takes too. The signal stays pending until the process is gone.
+		pendingSignals, err := strconv.ParseUint(findStatusField(readText(getProcDirectory(key.id)+"/status"), "ShdPnd"), 16, 64)
+		if faultCount != previous[key] || err != nil || pendingSignals&(1<<(unix.SIGKILL-1)) != 0 {
+			return true
+		}
+	}
+	return false
+}
