@@ -88,6 +88,57 @@ func TestHardwareNodeCompressesItsPublications(t *testing.T) {
 	}
 }
 
+// relayHandshake forwards all that publisher sends, but of what server sends only its part of the TLS handshake.
+func relayHandshake(publisher, server net.Conn) {
+	defer server.Close()
+	defer publisher.Close()
+	var hasServerAnswered, isHandshakeDone atomic.Bool
+	go func() {
+		buffer := make([]byte, 64<<10)
+		for byteCount, err := server.Read(buffer); err == nil && !isHandshakeDone.Load(); byteCount, err = server.Read(buffer) {
+			hasServerAnswered.Store(true)
+			_, _ = publisher.Write(buffer[:byteCount]) // The other direction reports a failure.
+		}
+	}()
+	buffer := make([]byte, 64<<10)
+	for byteCount, err := publisher.Read(buffer); err == nil; byteCount, err = publisher.Read(buffer) {
+		isHandshakeDone.Store(hasServerAnswered.Load())
+		_, _ = server.Write(buffer[:byteCount]) // The limit shows a failure.
+	}
+}
+
+func TestHardwareNodePublishesWithoutAwaitingTheServersSettings(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1, provision.Options{})
+	listener := require.Value(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	go func() {
+		for publisher, err := listener.Accept(); err == nil; publisher, err = listener.Accept() {
+			if server, err := net.Dial("tcp", c.nodes["s0"].address); err == nil {
+				go relayHandshake(publisher, server)
+			}
+		}
+	}()
+	credentialsDirectory := t.TempDir()
+	credentials := require.Value(c.secrets.IssueCredentials(credentialsDirectory, pki.Identity{Role: pki.RoleHardware, Name: "p0"}))
+	bundle := credentials.Bundle()
+	bundle.ServerAddresses = []string{listener.Addr().String()}
+	require.NoError(t, credentials.Update(bundle))
+	node := require.Value(hardware.Open(credentialsDirectory))
+	defer node.Close()
+
+	// The call ends before the node's first renewal, which would give it the server's own address.
+	ctx, cancel := context.WithTimeout(t.Context(), 25*time.Second)
+	defer cancel()
+
+	go node.Telemetry.PublishTelemetry(ctx, newCutRequest(0)) //nolint:errcheck // No answer arrives.
+
+	require.WaitUntil(t, "the cut has committed", func() bool {
+		response, err := c.operator.Fleet.GetCell(t.Context(), &umbrav1.GetCellRequest{Cell: "p0-c0"})
+		return err == nil && response.Cell.PowerLimitWatts == 1300
+	})
+}
+
 // newDelayingDialer returns a dialer whose connections have the given round trip.
 func newDelayingDialer(t *testing.T, roundTrip time.Duration) func(context.Context, string) (net.Conn, error) {
 	state := scenario.LinkState{LinkConditions: scenario.LinkConditions{RoundTripSeconds: roundTrip.Seconds()}}

@@ -5,31 +5,14 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/keepalive"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 	"github.com/kobalt-orbital/umbra/internal/cluster/publication"
 )
-
-// groundLinkOptions let a handshake and a keepalive cross a slow link that other traffic fills.
-var groundLinkOptions = []grpc.DialOption{
-	grpc.WithConnectParams(grpc.ConnectParams{
-		Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second},
-		MinConnectTimeout: 20 * time.Second,
-	}),
-	grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 10 * time.Second}),
-}
-
-// dialWithTimeout gives up before TCP's backoff grows long, so that the next attempt soon follows the end of a gap.
-func dialWithTimeout(ctx context.Context, address string) (net.Conn, error) {
-	return (&net.Dialer{Timeout: 5 * time.Second}).DialContext(ctx, "tcp", address)
-}
 
 // Connection is a client of the servers that authenticates with a node's
 // certificate. It keeps the credentials current, and follows the server addresses in them.
@@ -66,7 +49,7 @@ func (c *Connection) getClient() (*client.Client, error) {
 	verifier := pki.ExpectRole(pki.RoleServer)
 	cluster, err := client.New(&client.Config{Endpoints: addresses}, client.Options{
 		TLS:         c.credentials.NewClientConfig(verifier),
-		DialOptions: append([]grpc.DialOption{c.credentials.NewDialOption(verifier), grpc.WithContextDialer(dialWithTimeout)}, groundLinkOptions...),
+		DialOptions: newPublisherOptions(c.credentials.NewClientTransport(verifier)),
 	})
 	if err != nil {
 		return nil, err

@@ -75,7 +75,12 @@ func (c watchedConn) Close() error {
 
 // NewDialOption makes a gRPC client dial a node that verifier accepts, and watch each connection.
 func (c *Credentials) NewDialOption(verifier Verifier) grpc.DialOption {
-	return grpc.WithTransportCredentials(watchingTransport{credentials.NewTLS(c.NewClientConfig(verifier)), c})
+	return grpc.WithTransportCredentials(c.NewClientTransport(verifier))
+}
+
+// NewClientTransport returns the credentials of NewDialOption.
+func (c *Credentials) NewClientTransport(verifier Verifier) credentials.TransportCredentials {
+	return watchingTransport{credentials.NewTLS(c.NewClientConfig(verifier)), c}
 }
 
 // NewServerOption makes a gRPC server admit the nodes that verifier accepts, and watch each connection.
