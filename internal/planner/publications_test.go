@@ -1,8 +1,10 @@
 package planner
 
 import (
+	"fmt"
 	"testing"
 
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/telemetry"
 )
@@ -60,6 +62,22 @@ func TestRiseThatWasJustLoweredWaitsForAnObservation(t *testing.T) {
 	s.advance(3 * second)
 	s.publish("p0-c0", 1970)
 	s.expectLimit(riseTime, 1970)
+}
+
+// A ramp begins after the last publication before the rise, which therefore reaches only 1,800 W.
+func TestReservationsFitARiseThatARampHasJustLowered(t *testing.T) {
+	const trueUsableWatts = 1600
+	s := newTestShard(t, 1, 1)
+	s.publish("p0-c0", 1300, s.newStep(second, 2000))
+	s.submit("job", 1650, minute, hour, withoutSuspension)
+
+	s.advance(second + second/2)
+
+	var violation error
+	if power := s.sumPower("job"); power > trueUsableWatts {
+		violation = fmt.Errorf("%d W are reserved, expected at most %d W", power, trueUsableWatts)
+	}
+	require.ExpectedFailure(t, "lowered-rise-stays-booked", violation)
 }
 
 func TestPublicationIsDueAMinuteBeforeItsFirstCut(t *testing.T) {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"crypto/tls"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -71,6 +72,15 @@ func TestClientsSendNoTokenToARevokedServer(t *testing.T) {
 			}
 		}
 	}
+
+	isolated := require.Value(client.New(&client.Config{Endpoints: []string{removed.URL}, CAFile: config.CAFile}, client.Options{Token: token}))
+	defer isolated.Close()
+	_, err := umbrav1.NewTaskServiceClient(isolated.Connection(0)).GetTask(t.Context(), &umbrav1.GetTaskRequest{}, client.NewTokenOption(token))
+	var violation error
+	if tokenCount.Load() > 0 {
+		violation = fmt.Errorf("a client without another server sent its token, and got %w", err)
+	}
+	require.ExpectedFailure(t, "removed-server-gets-tokens", violation)
 }
 
 func TestNewShardOmitsARevokedSpareServer(t *testing.T) {
