@@ -846,3 +846,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Three messages named a false cause | [bug-messages-misstate-cause](bug-messages-misstate-cause.md) |
 | The tutorials failed when they were pasted | [bug-tutorials-fail-when-pasted](bug-tutorials-fail-when-pasted.md) |
 | An arriving copy suspended a job that filled its cell's heat | [bug-reception-suspends-job](bug-reception-suspends-job.md) |
+| A job without a cgroup went on after the host had killed its child | [bug-polled-job-misses-host-kill](bug-polled-job-misses-host-kill.md) |
+| Open issues of security and of the servers | [open-issues-security](open-issues-security.md) |

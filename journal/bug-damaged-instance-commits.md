@@ -18,8 +18,7 @@ A check alone cannot cover `/tmp`: a job can meet `ENOSPC` and remove its file b
 **Cost.** A pause measures the memory once. It also walks the state directory, unless that takes over 20 ms and the disk's counters suggest no excess. The counters alone missed one in 4 of 15 runs of the test. `df /tmp` no longer shows `memory` in process mode or without cgroups.
 A job that resumes from an image of an earlier release keeps its small `/tmp`.
 
-**Still open:** `polled-job-misses-host-kill`. Without a cgroup the only count of kills is the host's, in `/proc/vmstat`, which also counts the kills in every other cgroup. Restarting all jobs for each would let one job's
-overflow discard its neighbors' work. The kernel's log names the victim, but needs a privilege, and the supervisor does not know a process that lived for less than a check.
+The host's kill of a child in a job without a cgroup was [fixed later](bug-polled-job-misses-host-kill.md).
 
 **Tests.** `TestCallOfAJobOverItsMemoryCommitsNothing` and `TestFullScratchDirectoryInProcessModeIsAMemoryKill` in `driver/exec`. `TestKillForAnAncestorsMemoryIsAHostFault`,
 `TestJobIsKilledBeforeAWriteToItsScratchDirectoryFails` and `TestPauseEndsAJobThatIsOverALimit` in `driver/sandbox`.

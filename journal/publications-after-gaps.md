@@ -39,8 +39,31 @@ The table has the gaps after which a limit committed over 5 s after both its cha
 **Wrong guesses.** TCP's backoff was taken for the main cause, but bounding it changes little. Neither does the client's own backoff: without the last row's changes, the same gaps gave 1 of 56 and 22 of 55.
 The longer timeout queues fewer resends, but then sends an older state after a reconnection. None of these was kept.
 
+## Reconnecting
+
+A gap of 10 s ends the connections. A new one needed 3.5 round trips until its first call arrived: one each for TCP, TLS and the server's HTTP/2 settings. Before that came up to 2 s until the next SYN, and gRPC's backoff.
+
+**Fix.** A hardware node begins a new dial every 500 ms, without a backoff while nothing answers. It also reads an empty `SETTINGS` frame of its own first, so that gRPC sends the call with the end of the TLS handshake, as HTTP/2 allows.
+That is safe only because a node's connection always reaches grpc-go, which ignores the extra acknowledgement. Publishing through the JSON gateway would save the same round trip, but needs a second client with its own failover.
+
+Forty nodes without connections each published 16 cells with 26 steps to three servers, with the adapter's timeout of 3 s. The kernel's TCP ran through a TUN device that delayed each packet, and dropped all until a random time 6 to 19 s after the start. The rate had no limit.
+Each entry is one run: the median and the longest time from the contact to the commit, and how many exceeded 5 s.
+
+| Publisher | 700 ms, equal | 700 ms, random | 1.5 s, equal | 1.5 s, random |
+| --- | --- | --- | --- | --- |
+| Before | 3.8, 4.6 s; 0 | 4.0, 4.9 s; 0 | 7.5, 8.3 s; 40 | 7.9, 9.3 s; 40 |
+| Overlapping dials, and no wait for settings | 2.1, 2.6 s; 0 | 2.1, 3.5 s; 0 | 4.2, 5.9 s; 8 | 4.3, 7.9 s; 13 |
+| And each dial abandoned after 1.9 s | | | 4.1, 4.3 s; 0 | 4.2, 5.8 s; 7 |
+| Instead, a dial of over 1.9 s yields to a later one (chosen) | 2.0, 2.3 s; 0 | 2.0, 2.3 s; 0 | 4.1, 4.3 s; 0 | 4.1, 5.7 s; 7 |
+
+The second row's tail came from old dials: Linux starts with a window of one segment once it has repeated a SYN twice. The third row would never connect at a round trip above 1.9 s.
+
+**Cost.** Two SYNs a second to each server during a gap, besides their repetitions.
+
+**Tests.** `enroll.TestDialSucceedsSoonAfterAGap` and `server.TestHardwareNodePublishesWithoutAwaitingTheServersSettings`.
+
 ## What remains
 
-`long-gap-delays-cut` stays open. A gap of 10 s ends the connections, and a new one needs 3.5 round trips until its first call arrives: one each for TCP, TLS and the server's HTTP/2 settings.
-That is 2.5 s at 700 ms, after up to 2 s until the next SYN, and 5.25 s at 1.5 s, which the expected failure shows. Slow start adds to it with the size.
-Two designs could close it, and neither is built: a transport that sends data with its first packet, and a message of one segment with only the cuts, on a connection of its own.
+`long-gap-delays-cut` stays open. A large publication needs further round trips, and a gap that leaves the connection open still waits for TCP's recovery, which was not measured again.
+A publisher with a token uses the public client, whose connection may end at a proxy that refuses the extra acknowledgement. It needs 5.25 s at 1.5 s, which the expected failure shows.
+A message of one segment with only the cuts, on a connection of its own, could close the rest, and is not built.

@@ -1,0 +1,22 @@
+# A job without a cgroup went on after the host had killed its child
+
+**Found by** the developer of [the same fix for jobs with a cgroup](bug-damaged-instance-commits.md).
+
+**How it showed.** On real processes with `--disable-cgroups`, in a cgroup of 1 GiB that stood for the host, `produce | gzip` succeeded with 15 of 60 rows. A job that checked its worker lost its only attempt. Both now give 60 rows, without a failed attempt.
+
+**Cause.** The count of kills was read only if the command itself had status 137. It was the host's, which includes the kills at the limit of every other container, so acting on each would have restarted healthy jobs.
+
+**Fix.** A cgroup's count of kills is readable without a delegation, and a polled job is in the supervisor's cgroup. Each check of the job's memory reads that count, also before a pause or an exit, and `/proc/vmstat` only if there is no such cgroup.
+The count names no victim, so a job takes a kill for its own if it has also lost a process since its last check:
+
+- A known process is gone.
+- A process has reaped a child, which raises its count of children's page faults. That covers a child that lived for less than a check.
+- A process has a pending `SIGKILL`, as while it frees its memory or is a zombie.
+
+A change of the count makes idle jobs check too, so that a later exit is not taken for an old kill.
+
+**Cost.** A job in which a process ends within about 50 ms of another job's kill restarts too, from its last checkpoint and without using an attempt. A check reads each process's `stat` once more.
+A child that lives for less than a check, and whose parent ignores `SIGCHLD`, leaves no trace. Only cgroup version 1 was run.
+
+**Tests.** `TestKillOfAPolledJobsChildIsAHostFault`, which replaces the expected failure. That moved only the command into a cgroup, whereas a host contains the supervisor too. It now also has three endings, and a neighbor that must survive.
+`TestKilledChildIsNoticedBeforeItIsReaped`.
