@@ -156,12 +156,8 @@ func (c *cell) advanceCore(now int64) {
 	if c.session != nil && c.session.clock.getOffset() != 0 {
 		c.core.SetClockOffset(c.session.clock.getOffset())
 	}
-	recentBytes, portLimit := c.transport.CountAwaitedBytes()+c.meter.addBytes(now, 0), c.flowControl.countHeatingBytes(reading)
-	if portLimit == 0 { // The port holds the reception to the overhead, and a job that waited for its end might never start.
-		recentBytes = 0
-	}
-	c.core.SetRecentBytes(recentBytes)
-	c.core.SetPortLimit(portLimit)
+	c.core.SetRecentBytes(c.flowControl.countRecentBytes(reading, c.meter.addBytes(now, 0), c.transport.CountAwaitedBytes()))
+	c.core.SetPortLimit(c.flowControl.countHeatingBytes(reading))
 	c.core.Advance(now)
 	if requiredBytes := c.core.TakeSpaceRequirement(); requiredBytes > 0 {
 		if freeBytes, _ := measureFreeSpace(c.directory); freeBytes < requiredBytes {

@@ -66,6 +66,16 @@ func (f *flowControl) countHeatingBytes(reading core.Reading) int64 {
 	return 0
 }
 
+// countRecentBytes returns the bytes for whose heat a job must wait. Those that the port holds back do not count, or the job would wait
+// for the end of a slow transfer. Not all hardware applies the limit, so that needs receivedBytes, of under two seconds, to be within it.
+func (f *flowControl) countRecentBytes(reading core.Reading, receivedBytes, awaitedBytes int64) int64 {
+	heatingBytes := f.countHeatingBytes(reading)
+	if receivedBytes/2 > max(heatingBytes, computeReceiveLimit(reading, 0)) {
+		return receivedBytes + awaitedBytes
+	}
+	return min(receivedBytes+awaitedBytes, heatingBytes)
+}
+
 // takeLimit returns the max_received_bytes of a draw that is about to be sent.
 func (f *flowControl) takeLimit() *int64 {
 	f.possibleBytes.Store(max(f.possibleBytes.Load(), f.limit))

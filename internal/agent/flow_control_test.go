@@ -70,3 +70,19 @@ func TestJobThatFillsTheHeatStartsAndReceivesWithTheOverhead(t *testing.T) {
 		}
 	})
 }
+
+func TestJobWaitsOnlyForBytesThatThePortDoesNotHoldBack(t *testing.T) {
+	const awaitedBytes = testLinkRate
+	reading := core.Reading{LinkRate: testLinkRate, TransferHeat: testHeatLimit}
+	for _, test := range []struct{ limit, receivedBytes, expected int64 }{
+		{20_000, 26_000, 20_000},
+		{20_000, 90_000, 90_000 + awaitedBytes},
+		{computeReceiveLimit(reading, 0), 13_000, 0},
+		{computeReceiveLimit(reading, 0), 90_000, 90_000 + awaitedBytes},
+		{unlimitedBytes, 90_000, 90_000 + awaitedBytes},
+	} {
+		if byteCount := (&flowControl{limit: test.limit}).countRecentBytes(reading, test.receivedBytes, awaitedBytes); byteCount != test.expected {
+			t.Errorf("%+v: countRecentBytes = %d", test, byteCount)
+		}
+	}
+}
