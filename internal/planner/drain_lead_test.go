@@ -88,3 +88,25 @@ func TestNewLinkPlanEndsADrainThatIsNoLongerDue(t *testing.T) {
 	expectEqual(t, "is draining without that gap", s.state.Cell("p0-c0").Record.Draining, false)
 	expectEqual(t, "number of windows", len(s.state.Cell("p0-c0").Record.MaintenanceWindows), 1)
 }
+
+func TestJobGetsNoStopSignalBeforeAGapThatWouldCostItsDeadline(t *testing.T) {
+	for name, test := range map[string]struct {
+		gapStart, timeout int64
+		isMoving          bool
+	}{
+		"the gap may follow the signal": {gapStart: 5 * second, timeout: 110 * second},
+		"the move ends before the gap":  {gapStart: 25 * second, timeout: 110 * second, isMoving: true},
+		"the job has time after it":     {gapStart: 5 * second, timeout: hour, isMoving: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newTestShard(t, 3, 1)
+			s.planGap(test.gapStart, 100*second)
+			s.submit("job", 100, minute, test.timeout, asProgram, withSmallState, withGracePeriod(10*second), onCell("p0-c0"))
+
+			s.setDraining("p0-c0", true)
+			s.advance(second)
+
+			expectEqual(t, "is moving", s.tasks["job"].Move != nil, test.isMoving)
+		})
+	}
+}

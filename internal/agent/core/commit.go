@@ -124,7 +124,7 @@ func (c *Cell) observeAcknowledgement(j *job) {
 func (c *Cell) chooseCommit(j *job) {
 	isRequested := j.lastRequestID > j.answeredRequestID
 	switch {
-	case j.move != nil && j.move.hasBegun(), c.awaitsFinalCheckpoint(j):
+	case j.move != nil && (j.move.hasBegun() || j.hasFinalRequest()):
 	case c.chooseOnboardPoint(j):
 	case isRequested && j.commit == nil:
 		c.beginCheckpoint(j, PurposeRequested)

@@ -37,11 +37,6 @@ func (j *job) hasFinalRequest() bool {
 	return j.grace != nil && j.lastRequestID > max(j.grace.requestID, j.answeredRequestID)
 }
 
-// awaitsFinalCheckpoint reports whether the job's request is left to its move, which must be able to proceed.
-func (c *Cell) awaitsFinalCheckpoint(j *job) bool {
-	return j.move != nil && j.hasFinalRequest() && !c.isMoveInterrupted(j)
-}
-
 // followGracePeriod signals a job whose move is pending, and holds the move until the job has responded.
 // The signal follows the staging on the target, unless that would shorten the grace period.
 func (c *Cell) followGracePeriod(j *job) {

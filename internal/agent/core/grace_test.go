@@ -308,19 +308,3 @@ func TestMoveOfAResumedJobWaitsForOneGrant(t *testing.T) {
 		})
 	}
 }
-
-func TestLocalRequestAfterAStopSignalIsAnsweredOutOfContact(t *testing.T) {
-	h := newHarness(t)
-	task := h.startSignalledMove(func(*pb.Task) {})
-	h.disconnect()
-	requestID := h.cell.RequestLocalPoint(task.Id, task.Epoch)
-	h.cell.Advance(h.now)
-	h.expectNoOperation(core.OperationCapture)
-
-	h.elapse(3 * second)
-	h.capture(core.PurposePeriodic)
-
-	if h.answeredUpTo != requestID {
-		t.Errorf("answered request = %d, expected %d", h.answeredUpTo, requestID)
-	}
-}

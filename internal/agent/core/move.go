@@ -102,7 +102,8 @@ func (c *Cell) followMove(j *job) {
 		attempt = 0
 	}
 	// A move that was never reported cannot commit, so it begins again at contact, and the job goes on meanwhile.
-	isInterrupted := c.isMoveInterrupted(j) && j.move.hasBegun() && j.move.state != moveReported
+	isInterrupted := j.move != nil && j.move.hasBegun() && j.move.state != moveReported && j.handoff == nil &&
+		!c.isSynchronized && c.isDue(j, c.sessionEndedAt+maxDisconnectedPause)
 	if j.move != nil && j.move.attempt != attempt || isInterrupted {
 		if j.isPausedForMove() {
 			c.recordEvent(j, &umbrav1.JobEvent{Kind: umbrav1.JobEventKind_JOB_EVENT_KIND_RESUMED, ForMove: true})
@@ -116,11 +117,6 @@ func (c *Cell) followMove(j *job) {
 		j.move = &move{attempt: attempt, progressAt: c.now + moveProgressInterval, crossesTwice: len(j.task.Spec.Platforms) == 1 && len(j.task.Move.Chain) > 1}
 		c.countMove(j, 1)
 	}
-}
-
-// isMoveInterrupted reports whether the job has a move that needs the servers, and the cell is out of contact.
-func (c *Cell) isMoveInterrupted(j *job) bool {
-	return j.move != nil && j.handoff == nil && !c.isSynchronized && c.isDue(j, c.sessionEndedAt+maxDisconnectedPause)
 }
 
 func (c *Cell) dropMove(j *job) {

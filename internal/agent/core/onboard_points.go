@@ -32,13 +32,13 @@ func (c *Cell) RequestLocalPoint(taskID, epoch uint64) (requestID uint64) {
 }
 
 // hasOnlyLocalRequests reports whether the job waits, and a version on its own disk would answer it.
-func (c *Cell) hasOnlyLocalRequests(j *job) bool {
-	return j.lastRequestID > j.answeredRequestID && j.onboard.lastCommitRequestID <= j.answeredRequestID && !c.awaitsFinalCheckpoint(j)
+func (j *job) hasOnlyLocalRequests() bool {
+	return j.lastRequestID > j.answeredRequestID && j.onboard.lastCommitRequestID <= j.answeredRequestID && !j.hasFinalRequest()
 }
 
 // chooseOnboardPoint begins a version that needs no contact, if one is due. It returns false if chooseCommit has the choice.
 func (c *Cell) chooseOnboardPoint(j *job) bool {
-	pending, isRequested := j.commit, c.hasOnlyLocalRequests(j)
+	pending, isRequested := j.commit, j.hasOnlyLocalRequests()
 	if isNeeded, _ := c.needsStoredSchedule(); isNeeded {
 		c.persistPendingCommit(j) // The ledger may have recorded this version, and then adopts no resumption from an earlier one.
 	}
@@ -107,7 +107,7 @@ func (c *Cell) hasUncapturedWork(j *job) bool {
 // saveOnboardPoint lets the job's captured commit survive a restart of the agent, and answers the local requests that it covers.
 func (c *Cell) saveOnboardPoint(j *job) {
 	pending := j.commit
-	answersRequest := c.hasOnlyLocalRequests(j) && pending.requestID > j.answeredRequestID
+	answersRequest := j.hasOnlyLocalRequests() && pending.requestID > j.answeredRequestID
 	if pending.purpose != PurposePeriodic || c.isSynchronized && !answersRequest {
 		return
 	}

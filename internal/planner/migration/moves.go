@@ -73,7 +73,7 @@ func (m *Manager) StartMove(now int64, old *ledgerpb.Task, target lifecycle.Plac
 
 // beginMove is StartMove for move, a new record that has only its reason and IsEvacuation.
 func (m *Manager) beginMove(now int64, old *ledgerpb.Task, target lifecycle.Placement, move *ledgerpb.Move, displaced []*ledgerpb.Task) bool {
-	if now >= old.Spec.Deadline || ledger.AwaitsStart(old, now) || ledger.IsBlocked(old) {
+	if now >= old.Spec.Deadline || ledger.AwaitsStart(old, now) || ledger.IsBlocked(old) || m.wouldMissDeadlineInGap(now, old) {
 		return false
 	}
 	if target.Cell != nil && m.placer.MustSaveBeforeMove(now, old, target, displaced) {
