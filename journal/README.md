@@ -848,3 +848,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | An arriving copy suspended a job that filled its cell's heat | [bug-reception-suspends-job](bug-reception-suspends-job.md) |
 | A job without a cgroup went on after the host had killed its child | [bug-polled-job-misses-host-kill](bug-polled-job-misses-host-kill.md) |
 | Open issues of security and of the servers | [open-issues-security](open-issues-security.md) |
+| A task that waited again was planned for its deadline | [bug-retry-has-false-start](bug-retry-has-false-start.md) |
+| An estimate omitted the free power of a platform in a gap | [bug-estimate-omits-platform-in-gap](bug-estimate-omits-platform-in-gap.md) |
+| A task that outlasted every period of sunlight got a likely start | [bug-unfit-task-gets-likely-start](bug-unfit-task-gets-likely-start.md) |
+| A suggested power did not fit, and a suggested deadline flipped | [bug-suggested-power-does-not-fit](bug-suggested-power-does-not-fit.md) |
+| Pages of the manual contradicted each other | [bug-manual-omits-exceptions](bug-manual-omits-exceptions.md) |
+| Most tasks that the mission calls unlikely still finish (open) | [bug-estimates-mislead](bug-estimates-mislead.md) |

@@ -137,6 +137,8 @@ func addDecisionFields(rows *table, decision *umbrav1.Decision, now time.Time) {
 			rows.addField("Window", "until the deadline; part of the work has no reservation")
 		case window.Unlikely:
 			rows.addField("Window", "the last that meets the deadline; the task is unlikely to run")
+		case reason.GetCode() == umbrav1.ReasonCode_REASON_CODE_ADMISSION_PAUSED:
+			rows.addField("Window", "the last that meets the deadline; no start is planned")
 		default:
 			rows.addField("Window", "an estimate; nothing is reserved yet")
 		}
@@ -278,7 +280,10 @@ func addTaskDetails(rows *table, task *umbrav1.Task, now time.Time) {
 	}
 	addDecisionFields(rows, decision, now)
 	if dispatch := task.Dispatch; dispatch != nil {
-		rows.addField("Dispatched for", formatTimeFrom(dispatch.Start, now))
+		// A job that has started in contact also gets a dispatch, for its grants.
+		if task.StartedAt == nil || dispatch.Start.AsTime().After(now) {
+			rows.addField("Dispatched for", formatTimeFrom(dispatch.Start, now))
+		}
 		rows.addField("Partner", dispatch.PartnerCell)
 	}
 	if move := task.Move; move != nil && move.TargetCell != "" {

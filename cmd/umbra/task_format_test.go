@@ -21,3 +21,16 @@ func TestResultWithoutStateIsNotShownAsACheckpoint(t *testing.T) {
 		}
 	}
 }
+
+func TestDispatchIsShownOnlyBeforeItsStart(t *testing.T) {
+	now := time.Now()
+	for offset, expected := range map[time.Duration]bool{time.Minute: true, -time.Minute: false} {
+		task := &umbrav1.Task{StartedAt: timestamppb.New(now.Add(-time.Hour)), Dispatch: &umbrav1.Dispatch{Start: timestamppb.New(now.Add(offset))}}
+		var output strings.Builder
+		rows := newTable(&output)
+		addTaskDetails(rows, task, now)
+		if err := rows.flush(); err != nil || strings.Contains(output.String(), "Dispatched for") != expected {
+			t.Errorf("details = %q, error %v, expected the dispatch to be shown: %t", &output, err, expected)
+		}
+	}
+}

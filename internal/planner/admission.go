@@ -129,7 +129,8 @@ func (p *Planner) requireApproval(now int64, task *ledgerpb.Task) bool {
 	if now < lifecycle.ComputeExpiry(task) {
 		lifecycle.AddDecision(now, task, umbrav1.Outcome_OUTCOME_NEEDS_APPROVAL, cause)
 	} else {
-		lifecycle.RejectTask(now, task, cause.WithReason(umbrav1.ReasonCode_REASON_CODE_APPROVAL_EXPIRED)).SuggestedPower = cause.Available
+		lifecycle.RejectTask(now, task, cause.WithReason(umbrav1.ReasonCode_REASON_CODE_APPROVAL_EXPIRED))
+		p.suggestPower(task, cause.Available)
 	}
 	return true
 }
@@ -145,7 +146,7 @@ func (p *Planner) rejectInfeasible(now int64, task *ledgerpb.Task) bool {
 	if p.rejectUnmetRequirements(now, task, best) {
 		return true
 	}
-	if rejectAboveRating(now, task, best) {
+	if p.rejectAboveRating(now, task, best) {
 		return true
 	}
 	if cause, isExceeded := p.checkQuotaSize(task); isExceeded {
@@ -164,7 +165,7 @@ func (p *Planner) rejectInfeasible(now int64, task *ledgerpb.Task) bool {
 
 // rejectOversized rejects task, a new record, if it exceeds the rating of every cell that it may use.
 func (p *Planner) rejectOversized(now int64, task *ledgerpb.Task) bool {
-	return rejectAboveRating(now, task, p.fleet.getBestRating(now, task.Spec))
+	return p.rejectAboveRating(now, task, p.fleet.getBestRating(now, task.Spec))
 }
 
 // isAboveRating reports whether the job exceeds the rating best, which is zero if there is no cell.
@@ -173,13 +174,13 @@ func isAboveRating(spec *ledgerpb.Spec, best timeline.Load) bool {
 }
 
 // rejectAboveRating is rejectOversized for the rating best, which is zero if there is no cell.
-func rejectAboveRating(now int64, task *ledgerpb.Task, best timeline.Load) bool {
+func (p *Planner) rejectAboveRating(now int64, task *ledgerpb.Task, best timeline.Load) bool {
 	spec := task.Spec
 	cause, isExceeded := lifecycle.ToCause(getMinRequirement(spec).FindShortfall(best))
 	if !isExceeded || best == (timeline.Load{}) {
 		return false
 	}
-	decision := lifecycle.RejectTask(now, task, cause.WithReason(umbrav1.ReasonCode_REASON_CODE_EXCEEDS_CELL_CAPACITY))
+	lifecycle.RejectTask(now, task, cause.WithReason(umbrav1.ReasonCode_REASON_CODE_EXCEEDS_CELL_CAPACITY))
 	// A declared heat does not fall with the power. The default equals it.
 	otherNeeds := getMinRequirement(spec)
 	otherNeeds.Power, otherNeeds.Heat = 0, spec.Heat
@@ -187,7 +188,7 @@ func rejectAboveRating(now int64, task *ledgerpb.Task, best timeline.Load) bool 
 		otherNeeds.Heat = 0
 	}
 	if power := computeRatedPower(spec, best); power < spec.MinPower && otherNeeds.FitsIn(best) {
-		decision.SuggestedPower = power
+		p.suggestPower(task, power)
 	}
 	return true
 }
@@ -255,12 +256,15 @@ func (p *Planner) rejectExpired(now int64, task *ledgerpb.Task, cause lifecycle.
 		lifecycle.RejectTask(now, task, dependency.WaitingCause)
 		return
 	}
-	deadline := p.suggestDeadline(now, task)
+	deadline := p.suggestDeadline(now, task, rejectionProbeCount)
 	lifecycle.RejectTask(now, task, cause).SuggestedDeadline = deadline
 }
 
-// suggestDeadline returns a deadline with which the task would fit, or 0. A planner that is late in rejecting tasks suggests none.
-func (p *Planner) suggestDeadline(now int64, task *ledgerpb.Task) int64 {
+// rejectionProbeCount is small, because a whole backlog can expire at once.
+const rejectionProbeCount = 2
+
+// suggestDeadline returns a deadline with which the task would fit on one of cellCount cells, or 0. A planner that is late in rejecting tasks suggests none.
+func (p *Planner) suggestDeadline(now int64, task *ledgerpb.Task, cellCount int) int64 {
 	if p.backlog.deadlineTimers.first.getKey() < now-maxLateness {
 		return 0
 	}
@@ -270,7 +274,7 @@ func (p *Planner) suggestDeadline(now int64, task *ledgerpb.Task) int64 {
 	}
 	search := p.newSearch(now, task)
 	search.demand.LatestStart, search.demand.End = Never, now+maxSuggestionHorizon
-	p.fleet.sampleCells(now, task, 2, false, search.probeCell)
+	p.fleet.sampleCells(now, task, cellCount, false, search.probeCell)
 	if search.best == nil {
 		return 0
 	}
@@ -299,7 +303,7 @@ func (p *Planner) explainTask(now int64, key *ledgerpb.TaskKey) *ledgerpb.Result
 	switch {
 	case lifecycle.IsAwaitingApproval(task):
 		task.Decision = proto.CloneOf(task.Decision)
-		task.Decision.SuggestedPower = p.state.Policy().ApprovalThreshold
+		p.suggestPower(task, p.state.Policy().ApprovalThreshold)
 	case ledger.IsBlocked(task):
 		p.dependencies.ExplainBlockedTask(now, task)
 	case ledger.IsStarted(task) && !lifecycle.IsConnected(p.state, task.Cell):
@@ -312,7 +316,9 @@ func (p *Planner) explainTask(now int64, key *ledgerpb.TaskKey) *ledgerpb.Result
 			cause = p.findBlockingCause(now, task, p.fleet.cells.Get(task.Cell), isAsRequested(now, task, lifecycle.AppendGrants(nil, ledger.GetProfile(task), now)))
 		}
 		lifecycle.DecideTask(now, task, cause)
-		if ledger.IsStarted(task) && lifecycle.ComputeUncoveredWork(task) > task.Spec.Power*lifecycle.MaxWorkError {
+		if lacksEstimate(now, task) {
+			setEstimatedWindow(now, task, p.estimateNextStart(now, old, task, false).snapTo(now, old.Decision))
+		} else if ledger.IsStarted(task) && lifecycle.ComputeUncoveredWork(task) > task.Spec.Power*lifecycle.MaxWorkError {
 			// The end of the reservation is a suspension, and the finish is unknown.
 			task.Decision.WindowEnd, task.Decision.WindowReserved = task.Spec.Deadline, false
 		}
@@ -321,6 +327,9 @@ func (p *Planner) explainTask(now int64, key *ledgerpb.TaskKey) *ledgerpb.Result
 		if nominee.cell != nil {
 			// The task's next retry would reserve this window.
 			nominee = nomination{cause: nominee.cause, start: estimate(nominee.profile[0].Start)}
+		}
+		if restartTime := getRestartTime(task); restartTime > now {
+			nominee.cause, nominee.start = lifecycle.GetCause(old), max(nominee.start, estimate(restartTime))
 		}
 		nominee.start = nominee.start.snapTo(now, old.Decision)
 		p.applyNomination(now, task, &nominee)
@@ -337,19 +346,41 @@ func (p *Planner) addSuggestions(now int64, task *ledgerpb.Task) {
 	if decision.Outcome != umbrav1.Outcome_OUTCOME_DEFERRED || ledger.IsBlocked(task) {
 		return
 	}
-	start := max(now, spec.EarliestStart)
+	start, freePower := max(now, spec.EarliestStart), int64(0)
 	p.fleet.sampleCells(now, task, probeCount, false, func(cell *cellEntry) bool {
 		free := cell.Timeline.MinimumFree(start, start+ledger.GetInitialDuration(task)+lifecycle.GetPaddingTime(task)).Minus(p.newCellDemand(now, task, cell).Headroom)
 		power := min(free.Power, timeline.MulDiv(spec.Power, max(0, free.Heat), max(1, spec.Heat)))
-		if _, isBlocked := p.checkHost(task, cell); !isBlocked && power < spec.MinPower && p.computeFootprint(task, cell).FitsIn(free) {
-			decision.SuggestedPower = max(decision.SuggestedPower, power)
+		coversDevices := power > ledger.GetDevicePower(cell.Record.Agent.GetDevices(), spec)
+		if _, isBlocked := p.checkHost(task, cell); !isBlocked && coversDevices && power < spec.MinPower && p.computeFootprint(task, cell).FitsIn(free) {
+			freePower = max(freePower, power)
 		}
 		return false
 	})
+	p.suggestPower(task, freePower)
 	if !decision.WindowReserved {
-		if deadline := p.suggestDeadline(now, task); deadline > spec.Deadline+lifecycle.RejectionMargin {
+		if deadline := p.suggestDeadline(now, task, probeCount); deadline > spec.Deadline+lifecycle.RejectionMargin {
 			decision.SuggestedDeadline = deadline
 		}
+	}
+}
+
+// suggestPower adds power, which a cell allows, to the uncommitted decision of task, unless
+// the devices or the tenant's quota refuse it too. For a deferral it must be able to start now.
+func (p *Planner) suggestPower(task *ledgerpb.Task, power int64) {
+	if power <= 0 {
+		return
+	}
+	resized := lifecycle.CopyTask(task)
+	resized.Status, resized.Reservation = ledgerpb.Status_STATUS_PENDING, nil
+	spec := ledger.ReviseSpec(resized)
+	spec.Power, spec.MinPower = power, min(power, spec.MinPower)
+	_, isBelowDevices := p.fleet.findDevicePowerShortfall(spec)
+	_, isRefused := p.checkQuotaSize(resized)
+	if !isRefused && task.Decision.Outcome == umbrav1.Outcome_OUTCOME_DEFERRED && len(task.Reservation) == 0 {
+		_, isRefused = p.checkPolicy(resized, p.getTenant(task.Tenant))
+	}
+	if !isBelowDevices && !isRefused {
+		task.Decision.SuggestedPower = power
 	}
 }
 

@@ -120,7 +120,7 @@ func (p *Planner) newWaiter(task *ledgerpb.Task, owner *tenant) *waiter {
 	w := &waiter{
 		id: task.Id, owner: owner, tier: tierUnqueued, rank: computeRank(task), request: computeRequest(task), memoryBytes: spec.MemoryBytes,
 		minPower: minLoad.Power, minHeat: minLoad.Heat, power: spec.Power, heat: spec.Heat, work: computeWaitingWork(task), end: spec.Deadline,
-		sizeClass: int8(estimates.GetSizeClass(minLoad.Power)), isSelected: !task.Decision.WindowUnlikely, minRun: int16(computeMinRun(spec)), isLarge: p.fleet.isLarge(spec),
+		sizeClass: int8(estimates.GetSizeClass(minLoad.Power)), isSelected: isSelectedByDecision(task), minRun: int16(computeMinRun(spec)), isLarge: p.fleet.isLarge(spec),
 		isStarted: ledger.IsStarted(task), devices: spec.Resources.GetThousandths(), priority: int8(getQuotaPriority(task)),
 	}
 	if task.Epoch == 0 { // No cell has its object yet.

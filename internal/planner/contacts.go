@@ -1,9 +1,7 @@
 package planner
 
 import (
-	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
-	"github.com/kobalt-orbital/umbra/internal/planner/estimates"
 )
 
 // FindFirstContact returns when the first platform that spec allows can next be given a task. That is now unless all are silent in planned gaps.
@@ -29,31 +27,6 @@ func (p *Planner) FindFirstContact(now int64, spec *ledgerpb.Spec) int64 {
 		}
 	}
 	return first
-}
-
-// findContactStart returns the next contact of platform, if that pool is one platform that is out of contact, and
-// then has the power for the request and for the waiters ahead. Otherwise it returns Never. A supply has only the power that becomes free.
-func (f *fleet) findContactStart(platform *pool, query *planQuery, level tier) int64 {
-	if platform == f.all || len(platform.members) == 0 {
-		return Never
-	}
-	contactAt := platform.members[0].Record.NextContactAt
-	if contactAt <= query.now || contactAt > query.latest {
-		return Never
-	}
-	neededWatts := query.request.Power + platform.plan.queues[level].SumThrough(query.rank).Power
-	for higher := range level {
-		neededWatts += platform.plan.queues[higher].Sum().Power
-	}
-	for _, cell := range platform.members {
-		if free := cell.Timeline.At(contactAt).Free().Power; free >= query.spec.MinPower && ledger.IsSchedulableAtContact(cell.Record) && !cell.isCordoned {
-			neededWatts -= estimates.ToWatts(free)
-		}
-	}
-	if neededWatts > 0 {
-		return Never
-	}
-	return contactAt
 }
 
 // minHeldReportAge is the milliseconds from which a reconnection explains the age of a report.

@@ -272,5 +272,5 @@ func TestSuggestedPowerCoversTheDevices(t *testing.T) {
 		s.submit("suggested", suggestedPower/watt, minute, 2*minute, withDevices(1000))
 		violation = s.checkStatus("suggested", pb.Status_STATUS_STARTED)
 	}
-	require.ExpectedFailure(t, "suggested-power-does-not-fit", violation)
+	require.NoError(t, violation)
 }

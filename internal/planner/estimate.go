@@ -7,6 +7,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/planner/estimates"
 	"github.com/kobalt-orbital/umbra/internal/planner/fluid"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/profiles"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
@@ -28,6 +29,7 @@ type poolPlan struct {
 	surplusExpiresAt int64
 	// overtakenShare is the mean share of its tier, in 1/shareScale, that a recent arrival has gone ahead of.
 	overtakenShare int64
+	contacts       contactSupply
 }
 
 // estimate is when a task without a reservation is expected to start. That is Never if the plan does not select it.
@@ -100,7 +102,7 @@ func (f *fleet) removeFromPlans(w *waiter) {
 func (f *fleet) countArrival(now int64, task *ledgerpb.Task, level tier) {
 	power := estimates.ToWatts(task.Spec.Power)
 	request := fluid.Amount{Power: power, Work: power * min(ledger.GetInitialDuration(task), maxPlanHorizon)}
-	if len(task.Spec.Platforms) == 0 || !task.Decision.WindowUnlikely {
+	if len(task.Spec.Platforms) == 0 || isSelectedByDecision(task) {
 		f.all.plan.inflows[level].Add(now, request)
 	}
 	for _, name := range task.Spec.Platforms {
@@ -115,8 +117,10 @@ type planQuery struct {
 	now, latest, rank int64
 	// shortWait is the result of fleet.getShortWait.
 	shortWait int64
-	request   fluid.Amount
-	spec      *ledgerpb.Spec
+	// mayHaveGaps is false if no cell can be in a planned gap.
+	mayHaveGaps bool
+	request     fluid.Amount
+	spec        *ledgerpb.Spec
 	// waiter is the request's own entry in the plans, or nil.
 	waiter *waiter
 }
@@ -142,16 +146,18 @@ func (p *pool) findStart(query *planQuery, level tier, request fluid.Amount, pos
 	for higher := firstHigher; higher < level; higher++ {
 		ahead = ahead.Plus(plan.queues[higher].Sum())
 	}
-	start := p.findSupplyStart(query.now, query.latest, level, ahead.Plus(request))
+	start := p.findSupplyStart(query, level, ahead.Plus(request))
 	if start == Never {
 		return Never
 	}
 	return max(start, p.findOvertakenStart(query, level, ahead.Plus(request), tierAhead))
 }
 
-// findSupplyStart returns when all of demand has started, while the arrivals of the tiers above level overtake it. That is Never if it is after latest.
-func (p *pool) findSupplyStart(now, latest int64, level tier, demand fluid.Amount) int64 {
-	start, found := p.getSupply(now).FindStart(latest, demand, func(wait int64) fluid.Amount { return predictArrivals(now, p.plan.inflows[:level], wait) })
+// findSupplyStart returns when all of demand has started, while the arrivals of the tiers above level overtake it. That is Never if it is after query.latest.
+func (p *pool) findSupplyStart(query *planQuery, level tier, demand fluid.Amount) int64 {
+	start, found := p.getSupply(query.now).FindStart(query.latest, demand, p.listContactRises(query), func(wait int64) fluid.Amount {
+		return predictArrivals(query.now, p.plan.inflows[:level], wait)
+	})
 	if !found {
 		return Never
 	}
@@ -163,7 +169,7 @@ func (f *fleet) findStart(query *planQuery, level tier) int64 {
 	var buffer [4]*pool
 	w, pools := query.waiter, f.listPools(query.spec, buffer[:0])
 	for _, pool := range pools {
-		if start := min(pool.findPromptStart(query, level), f.findContactStart(pool, query, level)); start != Never {
+		if start := pool.findPromptStart(query, level); start != Never {
 			return start
 		}
 	}
@@ -209,12 +215,12 @@ func (t *tenant) findStart(query *planQuery, limit int64) int64 {
 // estimateStart returns when the task, which cannot get a reservation now, is expected to start, if that is by latest.
 func (p *Planner) estimateStart(now, latest int64, task *ledgerpb.Task, owner *tenant) estimate {
 	p.committer.AddCost(1)
-	if !p.fleet.mayOfferPower(now, max(now, latest), task.Spec) {
+	if !p.fleet.mayOfferPower(now, max(now, latest), task) {
 		return Never
 	}
 	w := p.backlog.waiters[task.Id]
 	query := planQuery{now: now, latest: max(now, min(latest, now+maxPlanHorizon)), rank: computeUrgencyRank(task), request: computeRequest(task), spec: task.Spec, waiter: w}
-	query.shortWait = p.fleet.getShortWait()
+	query.shortWait, query.mayHaveGaps = p.fleet.getShortWait(), p.state.HasLinkPlans()
 	var start int64
 	switch level := p.findWaiterTier(task, owner, w); {
 	case level == tierOverQuota:
@@ -235,6 +241,29 @@ func (p *Planner) estimateStart(now, latest int64, task *ledgerpb.Task, owner *t
 		}
 	}
 	return estimate(max(start, getReadyTime(task)))
+}
+
+// estimateShorterPlan replaces the warning in the uncommitted decision of task by a window, if the
+// shorter plan that replanExpiredTask would give it has one. The plans select the task only once it has that plan.
+func (p *Planner) estimateShorterPlan(now int64, task *ledgerpb.Task) {
+	decision := task.Decision
+	if !decision.WindowUnlikely || task.Epoch > 0 || task.Prediction.GetSimilarJobCount() == 0 {
+		return
+	}
+	shortened := lifecycle.CopyTask(task)
+	if !profiles.ShortenPlan(p.state, max(now, lifecycle.ComputeExpiry(task)), shortened, false) {
+		return
+	}
+	if start := p.estimateStart(now, lifecycle.ComputeExpiry(shortened), shortened, p.getTenant(task.Tenant)); start.isSelected() {
+		decision.WindowUnlikely, decision.WindowStart = false, max(int64(start), decision.WindowStart+1)
+		decision.WindowEnd = decision.WindowStart + ledger.GetInitialDuration(shortened)
+	}
+}
+
+// isSelectedByDecision reports whether the task's decision has a start for its present plan.
+func isSelectedByDecision(task *ledgerpb.Task) bool {
+	decision := task.Decision
+	return !decision.WindowUnlikely && (task.Epoch > 0 || decision.WindowReserved || decision.WindowStart <= max(decision.DecidedAt, lifecycle.ComputeLatestStart(task)))
 }
 
 // getQuotaWatts returns the power that the tenant's tasks hold while task waits for its quota.

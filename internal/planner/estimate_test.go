@@ -224,13 +224,13 @@ func TestEstimateCountsTheFreePowerOfAPlatformInAGap(t *testing.T) {
 	if decision.WindowUnlikely || decision.WindowStart > contactTime+10*second {
 		violation = fmt.Errorf("decision = %v, expected a likely start at %d", decision, contactTime)
 	}
-	require.ExpectedFailure(t, "estimate-omits-platform-in-gap", violation)
+	require.NoError(t, violation)
 }
 
 func TestEstimateOfARetryIsTheEndOfItsBackoff(t *testing.T) {
 	const backoff = 10 * second
 	s := newTestShard(t, 1, 1)
-	task := s.submit("job", 100, minute, 6*hour, asProgram, func(spec *pb.Spec) {
+	task := s.submit("job", 100, minute, 6*hour, asProgram, dependingOn(), func(spec *pb.Spec) {
 		spec.MaxAttempts, spec.Retry = 2, &pb.RetryPolicy{Backoff: backoff}
 	})
 
@@ -242,5 +242,125 @@ func TestEstimateOfARetryIsTheEndOfItsBackoff(t *testing.T) {
 	if delay := decision.WindowStart - s.now; delay > 2*backoff {
 		violation = fmt.Errorf("the window starts in %d ms, expected about %d", delay, backoff)
 	}
-	require.ExpectedFailure(t, "retry-has-false-start", violation)
+	require.NoError(t, violation)
+	s.advance(second)
+	explained := s.explain("job")
+	expectEqual(t, "explained start", explained.WindowStart, decision.DecidedAt+backoff)
+	expectEqual(t, "explained reason", explained.Reason, decision.Reason)
+	expectEqual(t, "a dependent stage is unlikely", s.submit("stage", 100, minute, 3*hour, dependingOn("job")).Decision.WindowUnlikely, false)
+}
+
+func TestTasksBeyondTheFreePowerOfAPlatformInAGapWaitForTheFirstOnes(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.planGap(0, 30*second)
+	contactTime := s.now + 30*second
+	s.silentCells = map[string]bool{"p0-c0": true}
+	s.advance(10 * second)
+
+	s.submitMany("task", 4, 900, 10*minute, 24*hour)
+
+	expectEqual(t, "start of the second task", s.tasks["task1"].Decision.WindowStart, contactTime)
+	if last := s.tasks["task3"].Decision; last.WindowUnlikely || last.WindowStart < contactTime+9*minute || last.WindowStart > contactTime+12*minute {
+		t.Errorf("decision = %v, expected a start about 10 minutes after %d", last, contactTime)
+	}
+}
+
+func TestDroppedJobIsUnlikelyUnlessAnotherCellHasRoom(t *testing.T) {
+	for _, cellCount := range []int{1, 2} {
+		s := newTestShard(t, 1, cellCount)
+		s.submit("job", 1500, 10*minute, hour, onCell("p0-c0"))
+		s.advance(minute)
+
+		s.publish("p0-c0", 500)
+
+		decision := s.tasks["job"].Decision
+		expectEqual(t, "outcome", decision.Outcome, deferred)
+		expectEqual(t, "unlikely", decision.WindowUnlikely, cellCount == 1)
+		expectEqual(t, "starts now", decision.WindowStart == s.now, cellCount == 2)
+	}
+}
+
+func TestTaskThatOutlastsEveryRiseIsUnlikely(t *testing.T) {
+	for name, test := range map[string]struct {
+		duration, timeout int64
+		option            specOption
+		isUnlikely        bool
+	}{
+		"fits one rise":        {30 * minute, 4 * hour, withoutSuspension, false},
+		"outlasts each rise":   {80 * minute, 4 * hour, withoutSuspension, true},
+		"may be suspended":     {80 * minute, 4 * hour, func(*pb.Spec) {}, false},
+		"outlasts their total": {150 * minute, 4 * hour, func(*pb.Spec) {}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newTestShard(t, 1, 2)
+			for _, cell := range []string{"p0-c0", "p0-c1"} {
+				s.publish(cell, 1300, s.newStep(20*minute, 2000), s.newStep(80*minute, 1300), s.newStep(110*minute, 2000), s.newStep(170*minute, 1300))
+			}
+
+			decision := s.submit("job", 1500, test.duration, test.timeout, test.option).Decision
+
+			expectEqual(t, "outcome", decision.Outcome, deferred)
+			expectEqual(t, "unlikely", decision.WindowUnlikely, test.isUnlikely)
+		})
+	}
+}
+
+func TestTaskWithSimilarJobsIsUnlikelyOnlyIfItsShorterPlanIs(t *testing.T) {
+	for busyTime, isUnlikely := range map[int64]bool{4 * trueTime: false, 20 * trueTime: true} {
+		s := newTestShard(t, 1, 1)
+		s.finishPrograms("earlier", 3)
+		s.submit("busy", 1500, busyTime, busyTime+second, asCritical)
+
+		first := s.submit("job", 1000, declaredTime, declaredTime+trueTime, mayOverrun).Decision
+		s.advance(2 * trueTime)
+
+		expectEqual(t, "the first decision is unlikely", first.WindowUnlikely, isUnlikely)
+		expectEqual(t, "the window ends by the deadline", first.WindowEnd <= s.tasks["job"].Spec.Deadline, true)
+		expectEqual(t, "the task has a shorter plan", s.tasks["job"].Prediction.InitialDuration != 0, true)
+		expectEqual(t, "the decision of the shorter plan is unlikely", s.tasks["job"].Decision.WindowUnlikely, isUnlikely)
+	}
+}
+
+func TestSuggestedPowerFitsTheQuota(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.submit("busy", 1500, 10*minute, 10*minute+3*second)
+	s.setQuota(&pb.Quota{Tenant: "default", RunningPower: 1500 * watt})
+	s.submit("waiting", 900, minute, hour)
+
+	expectEqual(t, "power for a deferral", s.explain("waiting").SuggestedPower, 0)
+	expectEqual(t, "power for a rejection", s.submit("large", 5000, minute, hour).Decision.SuggestedPower, 0)
+}
+
+func TestExplanationSuggestsTheDeadlineOfTheBestCell(t *testing.T) {
+	const cellCount = 8
+	s := newTestShard(t, 1, cellCount)
+	for index := range int64(cellCount) {
+		duration := hour + index*20*minute
+		s.submit(fmt.Sprint("busy", index), 1700, duration, duration+3*second)
+	}
+	bestEnd := s.now + hour + 30*minute
+	s.submit("job", 1500, 30*minute, 80*minute)
+
+	for range 20 {
+		s.advance(second)
+		if excess := s.explain("job").SuggestedDeadline - bestEnd; excess < 0 || excess > minute {
+			t.Fatalf("the suggested deadline is %d ms after the earliest finish, expected at most a minute", excess)
+		}
+	}
+}
+
+func TestEstimateCountsThePowerThatBorrowersPassOn(t *testing.T) {
+	s := newLendingShard(t)
+	s.submit("first", 1000, minute, 60*minute)
+	s.expectBorrowing("first", true)
+
+	decision := s.submit("second", 1000, minute, 6*minute).Decision
+	s.advance(2 * minute)
+
+	expectEqual(t, "has started", s.tasks["second"].StartedAt != 0, true)
+	var violation error
+	if decision.WindowUnlikely {
+		violation = fmt.Errorf("decision = %v, expected a likely start at the end of the first borrower", decision)
+	}
+	require.ExpectedFailure(t, "estimates-mislead", violation)
 }

@@ -256,6 +256,7 @@ func (p *Planner) applyNomination(now int64, task *ledgerpb.Task, nominee *nomin
 	}
 	lifecycle.DecideTask(now, task, nominee.cause)
 	setEstimatedWindow(now, task, nominee.start)
+	p.estimateShorterPlan(now, task)
 	return nominee.victims
 }
 

@@ -32,7 +32,7 @@ func (p *pool) findOvertakenStart(query *planQuery, level tier, demand fluid.Amo
 	if share == 0 {
 		return query.now
 	}
-	start, found := p.getSupply(query.now).FindStart(lateStart, demand, func(wait int64) fluid.Amount {
+	start, found := p.getSupply(query.now).FindStart(lateStart, demand, p.listContactRises(query), func(wait int64) fluid.Amount {
 		return predictArrivals(query.now, plan.inflows[:level], wait).Plus(predictArrivals(query.now, plan.inflows[level:], wait*share/shareScale))
 	})
 	if !found {

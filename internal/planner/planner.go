@@ -182,6 +182,7 @@ func (p *Planner) completeTransaction(transaction *ledgerpb.Transaction) {
 		task.Phase = ledger.ComputePhase(task)
 	}
 	p.announceChanges(transaction)
+	p.estimateWindows(transaction)
 }
 
 // observeTask has a counterpart in ListLazyObservers, which must update every index that a lazily indexed task enters.

@@ -161,7 +161,7 @@ func (p *Planner) rejectUnmetRequirements(now int64, task *ledgerpb.Task, best t
 	}
 	power, isShort := p.fleet.findDevicePowerShortfall(spec)
 	if isShort {
-		lifecycle.RejectTask(now, task, lifecycle.NewCause(umbrav1.ReasonCode_REASON_CODE_POWER_BELOW_DEVICES, umbrav1.Resource_RESOURCE_POWER, power, spec.MinPower))
+		lifecycle.RejectTask(now, task, lifecycle.NewCause(umbrav1.ReasonCode_REASON_CODE_POWER_BELOW_DEVICES, umbrav1.Resource_RESOURCE_POWER, max(power, spec.MinPower+1), spec.MinPower))
 	}
 	return isShort
 }

@@ -44,7 +44,7 @@ func (p *pool) getUrgency(now int64) *urgency {
 		return &plan.urgency
 	}
 	result := urgency{horizon: Never, expiresAt: now + urgencyInterval}
-	if start := p.findSupplyStart(now, now+maxPlanHorizon, tierBatch, plan.standardDemand.Plus(fluid.Amount{Power: 1, Work: 1})); start != Never {
+	if start := p.findSupplyStart(&planQuery{now: now, latest: now + maxPlanHorizon}, tierBatch, plan.standardDemand.Plus(fluid.Amount{Power: 1, Work: 1})); start != Never {
 		result.horizon = start + urgencyMargin
 	}
 	for level := tierStandard; level < tierBatch; level++ {

@@ -31,12 +31,19 @@ func (c *Committer) applyUnlessRepeated(transaction *ledgerpb.Transaction) (*led
 // repeatsDecision reports whether task has a new decision, and differs from old, which may be nil, only in its counters and its clock readings.
 func repeatsDecision(old, task *ledgerpb.Task) bool {
 	previous := old.GetDecision()
-	if previous == nil || task.Decision.Version == previous.Version || task.Decision.WindowEnd != previous.WindowEnd || task.Epoch != old.Epoch {
+	if previous == nil || task.Decision.Version == previous.Version || task.Epoch != old.Epoch {
+		return false
+	}
+	// An estimate follows the clock.
+	isEstimate := previous.Outcome == task.Decision.Outcome && !previous.WindowReserved && !task.Decision.WindowReserved && !ledger.IsBlocked(task)
+	if !isEstimate && task.Decision.WindowEnd != previous.WindowEnd {
 		return false
 	}
 	task = ledger.CopyMessage(task)
 	task.Revision, task.WorkTime, task.Decision = old.Revision, old.WorkTime, ledger.CopyMessage(task.Decision)
-	if task.Decision.WindowStart == task.Decision.DecidedAt && previous.WindowStart == previous.DecidedAt {
+	if isEstimate {
+		task.Decision.WindowStart, task.Decision.WindowEnd, task.Decision.WindowUnlikely = previous.WindowStart, previous.WindowEnd, previous.WindowUnlikely
+	} else if task.Decision.WindowStart == task.Decision.DecidedAt && previous.WindowStart == previous.DecidedAt {
 		task.Decision.WindowStart = previous.WindowStart
 	}
 	task.Decision.Version, task.Decision.DecidedAt = previous.Version, previous.DecidedAt

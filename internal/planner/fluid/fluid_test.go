@@ -92,7 +92,7 @@ func TestFindStartIsNearListScheduling(t *testing.T) {
 			expected := freeTimes[lane] - startTime
 			freeTimes[lane] += duration
 			demand = demand.Plus(Amount{power, power * duration})
-			start, found := supply.FindStart(startTime+1e9, demand, predictNothing)
+			start, found := supply.FindStart(startTime+1e9, demand, nil, predictNothing)
 			if wait := start - startTime; !found || index >= laneCount && max(wait-expected, expected-wait) > expected/4 {
 				t.Fatalf("seed %d: wait of request %d = %d, found = %v, expected within a quarter of %d", seed, index, wait, found, expected)
 			}
@@ -115,7 +115,7 @@ func TestRequestIsNotSelectedBehindTooMuchWork(t *testing.T) {
 		"inflow of all":     {1e9, func(wait int64) Amount { return Amount{wait / 100, wait * 100} }, false},
 		"inflow of a third": {150_000, func(wait int64) Amount { return Amount{wait / 300, wait * 33} }, true},
 	} {
-		if _, found := supply.FindStart(startTime+test.latest, tenRequests, test.predictInflow); found != test.expected {
+		if _, found := supply.FindStart(startTime+test.latest, tenRequests, nil, test.predictInflow); found != test.expected {
 			t.Errorf("%s: found = %v, expected %v", name, found, test.expected)
 		}
 	}

@@ -110,19 +110,27 @@ func (s *Supply) measure(time int64) Amount {
 // MeasureWork returns the work that the power which becomes free can do within wait.
 func (s *Supply) MeasureWork(wait int64) int64 { return s.measure(s.now + wait).Work }
 
+// Rise is power that is free already, and becomes usable at Time.
+type Rise struct{ Time, Power int64 }
+
 // canStart reports whether every request of demand has started after wait.
 //
 // Requests take power as it becomes free, and return it after their mean duration,
 // so the integral of that power starts further requests at that rate.
-func (s *Supply) canStart(wait int64, demand Amount) bool {
+func (s *Supply) canStart(wait int64, demand Amount, rises []Rise) bool {
 	free := s.measure(s.now + wait)
+	for _, rise := range rises {
+		if elapsed := s.now + wait - rise.Time; elapsed >= 0 {
+			free = free.Plus(Amount{rise.Power, rise.Power * elapsed})
+		}
+	}
 	return free.Power+free.Work/max(1, demand.Work/demand.Power) >= demand.Power
 }
 
 // FindStart returns when the last request of demand starts, if that is by latest.
-// predictInflow returns the requests that overtake it during a wait.
-func (s *Supply) FindStart(latest int64, demand Amount, predictInflow func(wait int64) Amount) (int64, bool) {
-	canStart := func(wait int64) bool { return s.canStart(wait, demand.Plus(predictInflow(wait))) }
+// rises adds to the supply, and predictInflow returns the requests that overtake the last one during a wait.
+func (s *Supply) FindStart(latest int64, demand Amount, rises []Rise, predictInflow func(wait int64) Amount) (int64, bool) {
+	canStart := func(wait int64) bool { return s.canStart(wait, demand.Plus(predictInflow(wait)), rises) }
 	// A falling limit or a high inflow can close an opening again, so the search goes forward.
 	maxWait := latest - s.now
 	low, high := int64(0), min(minWait, maxWait)
@@ -137,6 +145,11 @@ func (s *Supply) FindStart(latest int64, demand Amount, predictInflow func(wait 
 			high = middle
 		} else {
 			low = middle
+		}
+	}
+	for _, rise := range rises {
+		if wait := rise.Time - s.now; low < wait && wait < high && canStart(wait) {
+			high = wait
 		}
 	}
 	return s.now + high, true
