@@ -2,7 +2,7 @@
 
 **Found by** the developer of [the same fix for jobs with a cgroup](bug-damaged-instance-commits.md).
 
-**How it showed.** On real processes with `--disable-cgroups`, in a cgroup of 1 GiB that stood for the host, `produce | gzip` succeeded with 15 of 60 rows. A job that checked its worker lost its only attempt. Both now give 60 rows, without a failed attempt.
+**How it showed.** On real processes with `--disable-cgroups`, in a cgroup of 1 GiB that stood for the host, `produce | gzip` succeeded with 15 of 60 rows. A job that checked its worker lost its only attempt. Both now give 60 rows, without a failed attempt, also in process mode.
 
 **Cause.** The count of kills was read only if the command itself had status 137. It was the host's, which includes the kills at the limit of every other container, so acting on each would have restarted healthy jobs.
 

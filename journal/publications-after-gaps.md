@@ -58,6 +58,8 @@ Each entry is one run: the median and the longest time from the contact to the c
 
 The second row's tail came from old dials: Linux starts with a window of one segment once it has repeated a SYN twice. The third row would never connect at a round trip above 1.9 s.
 
+With one follower silent for good, the chosen row was within 0.2 s of these figures, with 8 late ones in its last column.
+
 **Cost.** Two SYNs a second to each server during a gap, besides their repetitions.
 
 **Tests.** `enroll.TestDialSucceedsSoonAfterAGap` and `server.TestHardwareNodePublishesWithoutAwaitingTheServersSettings`.
