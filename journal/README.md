@@ -835,6 +835,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A restore replaced a collected result with the success of another branch | [bug-restore-refutes-collected-claim](bug-restore-refutes-collected-claim.md) |
 | A degraded cell took its finished results with it | [bug-evacuation-leaves-results](bug-evacuation-leaves-results.md) |
 | A job that continued on board lost its logs and its state at its deadline | [bug-claim-past-deadline-loses-logs](bug-claim-past-deadline-loses-logs.md) |
+| A restore chose the wrong run of a job whose disk was rolled back | [bug-restore-misjudges-claims](bug-restore-misjudges-claims.md) |
+| A restore missed the work of a disk that was rolled back after its inventory | [bug-restore-misses-rolled-back-work](bug-restore-misses-rolled-back-work.md) |
+| A restore discarded the point of a stage whose producer was collected | [bug-restore-discards-stage-point](bug-restore-discards-stage-point.md) |
+| A late registration rejected a task whose result the cell still had | [bug-late-registration-rejects-result](bug-late-registration-rejects-result.md) |
 | A stage stopped waiting for its result although it could not run again | [bug-restore-rejects-finished-stage](bug-restore-rejects-finished-stage.md) |
 | The example adapter never published an entry without a forecast to repeat | [bug-adapter-withholds-cut](bug-adapter-withholds-cut.md) |
 | One agent could use up all platform names | [bug-agent-exhausts-platforms](bug-agent-exhausts-platforms.md) |

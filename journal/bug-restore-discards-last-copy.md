@@ -25,3 +25,6 @@ The test is `TestCancellationWaitsForTheUnreachableHolderOfALastCopy`. `--force`
 
 **Fourth case.** A holder that has seen the acknowledgement [now says so](bug-restore-ignores-acknowledgements.md), and then counts without any replaced disk. After `--force`, the version is no longer discarded, but
 [becomes a recovery point](bug-restore-discards-unreplicated-work.md), for which the task waits like for any other. Its outputs are missing until the job has resumed from it. The test is `TestForcedFinishKeepsAnUnreachableLastCopyAsARecoveryPoint`.
+
+**Why the rest is a limit.** At the finish, the only holder of the version cannot deliver it, and the ledger cannot know whether it ever will. If it does, the version should have been the checkpoint.
+If it does not, that choice loses the earlier outputs too, which three cells have. The inventories and the commands are the same in both cases, so any rule loses in one. A recovery point keeps the earlier outputs, and regains the newer ones if the holder returns.

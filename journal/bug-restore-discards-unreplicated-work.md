@@ -33,13 +33,6 @@ before the cell connected, and deleted the replaced version just after. So it is
 
 On real processes, a `--local` point with a staged output, of a job that had started after the backup, was lost at 55d6251e, and is now kept (one run each).
 
-**Still open,** as `restore-discards-unreplicated-work`. A job fails and copies its result, its cell is rolled back, and it then succeeds under its grant. If the failure was acknowledged just before the loss of the servers, the inventories are the same,
-and the failure must stay. No restore can tell the two apart.
-
-**Still open,** as `restore-misses-rolled-back-work`. A cell sends its inventory, and then returns in a gap on a disk from the lost history, with a dispatch or a point that neither the backup nor that
-inventory has. Only awaiting every silent cell before each start and rejection of a restored task would cover that. For a dispatch that the backup has, the result and the present process's points are kept.
-
-**Still open,** as `restore-discards-stage-point`. A stage loses its points if its producer's result is collected after the restore. The ledger records no version of a stage before its producers have
-committed, in or outside a restore, and cells delete what it does not record. Adopting the producer's single copy lost, as above. Keeping such points would change that rule for stages, which was not tried.
+**Later work.** [Rival runs after a rollback](bug-restore-misjudges-claims.md), [a rollback after the inventory](bug-restore-misses-rolled-back-work.md), and [the point of a stage](bug-restore-discards-stage-point.md).
 
 **Tests.** Those in `planner/restored_points_test.go` and `planner/restored_results_test.go`.

@@ -16,7 +16,7 @@ A deletion by the agent does not. The work is discarded if its task is rejected,
 | It is a point of a stage whose producers had not committed | The ledger cannot record it; see [Stages](../docs/dispatch.md#stages) |
 | It is a result without data, of an instance that a backup lacks | No inventory lists it |
 
-The rule reads no reason code. A silent or quarantined cell never excuses the rejection of a job that had succeeded.
+The rule reads no reason code. A producer counts as lost if the cell has really started the stage behind it, so that also holds for a dispatch that a backup lacks. A silent or quarantined cell never excuses the rejection of a job that had succeeded.
 
 **Triggers.** They are in a workload of their own, `TestGapWorkload`, because another random draw in the fleet workload would change what every recorded seed tests.
 

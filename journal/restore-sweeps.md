@@ -31,7 +31,19 @@ At ab2970b5, 1,200 pipeline seeds from 103000000 passed, and 4 of 1,200 restore 
 
 | Seed | Cause |
 | --- | --- |
-| 103000077 | Two rollbacks of one cell overlap. Its registration did not list the result, which the cell offered 1 ms after the rejection. Not traced further |
-| 103000151 | A failure from before a reset prevails over the success after it: `restore-discards-unreplicated-work` |
+| 103000077 | Two rollbacks of one cell overlap. Its registration did not list the result, which the cell offered 1 ms after the rejection. [Fixed afterwards](bug-late-registration-rejects-result.md) |
+| 103000151 | A failure from before a rollback prevails over the success after it: `restore-discards-unreplicated-work` |
 | 103000707 | A disk was rolled back after its inventory: `restore-misses-rolled-back-work` |
 | 103001050 | No disk has the acknowledged version |
+
+## Rules of the checker that were wrong
+
+| Seeds | The rule | Now |
+| --- | --- | --- |
+| 92000087 | Knew a stage's producers only from the ledger's dispatch | Uses the producers behind which the cell has started it |
+| 92003140 | Saw a tolerated failure only in the restored history | Also in the lost history |
+| 103001050, 103006399, 103007352 | Required an acknowledged version that no disk had | Requires it unless a rollback has erased each counted copy and no other exists, and then the last earlier one that a disk has |
+| 103000466 | Took a refused claim for an instance of its own, and so missed that the lost history had acknowledged its task's failure | The end of a dispatch is that of its grants |
+| | Knew the lost instances only until the finish | Knows them afterwards too, since a task can now collect one then |
+
+`TestCheckerAllowsTheLossOfACheckpointOnlyIfRollbacksHaveErasedIt` shows that the third still fails if an agent has deleted the copy.

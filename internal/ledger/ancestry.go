@@ -71,10 +71,21 @@ func (s *State) PrecedesProducers(version *ledgerpb.Checkpoint) bool {
 	return slices.ContainsFunc(version.GetAncestry().GetProducerResults(), func(read *ledgerpb.ProducerResult) bool { return s.HasTask(read.TaskId) })
 }
 
+// HasUncommittedInput reports whether version descends from a result that its producer has not committed.
+func (s *State) HasUncommittedInput(version *ledgerpb.Checkpoint) bool {
+	return s.PrecedesProducers(version) || s.ContradictsProducers(version)
+}
+
 // MayFollow reports whether version may enter the chain of task behind predecessor, which is its checkpoint or one of its recovery points.
 func (s *State) MayFollow(task *ledgerpb.Task, predecessor, version *ledgerpb.Checkpoint) bool {
+	return s.MayFollowAsPoint(task, predecessor, version) && !s.PrecedesProducers(version)
+}
+
+// MayFollowAsPoint is MayFollow for a recovery point. A stage that waits without an instance may have one whose producers have
+// yet to commit, since nothing of it is visible. Its next instance discards that point if they commit other results.
+func (s *State) MayFollowAsPoint(task *ledgerpb.Task, predecessor, version *ledgerpb.Checkpoint) bool {
 	isContinuation := ContinuesCheckpoint(version, task.GetCheckpoint()) && (predecessor == task.GetCheckpoint() || ContinuesVersion(version, predecessor))
-	return isContinuation && !s.ContradictsProducers(version) && !s.PrecedesProducers(version)
+	return isContinuation && !s.ContradictsProducers(version) && (!s.PrecedesProducers(version) || task != nil && IsBlocked(task) && !IsStarted(task))
 }
 
 // checkAncestry requires that each version which task adds to old, which may be nil, continues its predecessor, and has read
@@ -84,12 +95,15 @@ func (s *State) checkAncestry(old, task *ledgerpb.Task) error {
 	if isNewCheckpoint && !s.MayFollow(old, old.GetCheckpoint(), task.Checkpoint) {
 		return describeBrokenAncestry(old.GetCheckpoint(), task.Checkpoint)
 	}
+	if points := GetPoints(task); len(points) > 0 && IsStarted(task) && !IsStarted(old) && s.HasUncommittedInput(points[len(points)-1]) {
+		return describeBrokenAncestry(task.Checkpoint, points[len(points)-1])
+	}
 	if !isNewCheckpoint && !isNewPoint(old, task) {
 		return nil
 	}
 	predecessor := task.Checkpoint
 	for _, point := range GetPoints(task) {
-		if !s.MayFollow(task, predecessor, point) {
+		if !s.MayFollowAsPoint(task, predecessor, point) {
 			return describeBrokenAncestry(predecessor, point)
 		}
 		predecessor = point

@@ -40,9 +40,23 @@ func (s *State) MayAdoptData(task *ledgerpb.Task) bool {
 	return task != nil && s.PredatesRestore(task.Id) && NeedsObject(task.Spec)
 }
 
-// MayFenceLostInstance reports whether the reconciliation may name an instance of epoch, which the backup lacks, in the FencedInstance of task.
+// MayFenceLostInstance reports whether the FencedInstance of task, which may be nil, may name an instance of epoch that the backup lacks.
+// It may until the task has another instance, also after the reconciliation, since a cell can return late or on a disk from the lost history.
 func (s *State) MayFenceLostInstance(task *ledgerpb.Task, epoch uint64) bool {
-	return s.MayAdoptData(task) && !IsStarted(task) && epoch < task.Epoch && epoch >= GetLastVersion(task).GetEpoch() && epoch > GetFencedInstance(task).GetEpoch()
+	isLater := task != nil && epoch < task.Epoch && epoch >= GetLastVersion(task).GetEpoch() && epoch > GetFencedInstance(task).GetEpoch()
+	// Only the fence of a task without data shows which of its epochs the backup has.
+	if !isLater || IsStarted(task) || !NeedsObject(task.Spec) && GetFencedInstance(task) == nil {
+		return false
+	}
+	restoreTime := s.readRestoreReport().RestoreTime.AsTime().UnixMilli() // A restore raises each epoch to its time.
+	return s.MayAdoptData(task) || task.Epoch == uint64(restoreTime) && task.RequeuedAt < restoreTime && !IsBlocked(task)
+}
+
+// readRestoreReport returns the summary of the last restore, which is empty if there was none.
+func (s *State) readRestoreReport() *umbrav1.RestoreReport {
+	report := &umbrav1.RestoreReport{}
+	_ = proto.Unmarshal(s.Setting(RestoreReportKey).GetValue(), report) // Only the planner writes it.
+	return report
 }
 
 // MakeListedVersionsKey returns the key of the setting with the versions that inventories have listed of the task with the given id.
@@ -73,18 +87,24 @@ func (s *State) hasEvidenceOfSuccess(transaction *ledgerpb.Transaction, old, tas
 	})
 }
 
-// checkFence is checkCollection, except that a later instance of the lost history that has succeeded may replace the backup's last one.
+// checkFence is checkCollection, except that a later instance of the lost history may replace the backup's last one.
 func (s *State) checkFence(old, task *ledgerpb.Task) error {
-	if fenced := GetFencedInstance(task); fenced.GetHasExited() && !IsStarted(task) && s.MayFenceLostInstance(old, fenced.Epoch) {
+	if fenced := GetFencedInstance(task); fenced != nil && !IsStarted(task) && s.MayFenceLostInstance(old, fenced.Epoch) {
 		return nil
 	}
 	return checkCollection(old, task)
 }
 
+// IsClaimedSinceRestore reports whether execution, of task, has used a grant of the lost history after the last
+// restore. An instance under a claim numbers its versions from its task's age in milliseconds.
+func (s *State) IsClaimedSinceRestore(task *ledgerpb.Task, execution *ledgerpb.Execution) bool {
+	restoreTime := s.readRestoreReport().RestoreTime.AsTime().UnixMilli()
+	return int64(execution.Epoch) < restoreTime && task.SubmittedAt+int64(execution.Sequence) > restoreTime
+}
+
 // HasInventoriesOfEpoch reports whether epoch precedes a finished restore that had the inventory of every cell. A restore raises each epoch to at least its time.
 func (s *State) HasInventoriesOfEpoch(epoch uint64) bool {
-	report := &umbrav1.RestoreReport{}
-	_ = proto.Unmarshal(s.Setting(RestoreReportKey).GetValue(), report) // Only the planner writes it.
+	report := s.readRestoreReport()
 	return report.FinishTime != nil && report.CellsWithoutInventory == 0 && epoch < uint64(report.RestoreTime.AsTime().UnixMilli())
 }
 
@@ -93,8 +113,7 @@ func (s *State) GetPendingRestoreTime() int64 {
 	if !s.IsReconciling() {
 		return 0
 	}
-	report := &umbrav1.RestoreReport{}
-	_ = proto.Unmarshal(s.Setting(RestoreReportKey).GetValue(), report) // Only the planner writes it.
+	report := s.readRestoreReport()
 	if report.CellsWithoutInventory == 0 {
 		return 0
 	}

@@ -21,6 +21,7 @@ func (p *Planner) recordContact(now int64, cellName string, report *ledgerpb.Con
 		p.recordSavedPoint(now, cellName, point)
 	}
 	for _, instance := range report.GetEnded() {
+		p.fenceLostInstance(now, cellName, instance)
 		p.liveness.CollectResult(now, cellName, instance)
 	}
 	if tasks := p.listRevisionsAtContact(now, cellName, report); len(tasks) > 0 {

@@ -37,22 +37,47 @@ func (p *Planner) reconcileInventory(now int64, cellName string, inventory *ledg
 	if err := p.recordNotices(now, inventory.Notices); err != nil {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)
 	}
+	for _, instance := range inventory.DispatchedInstances {
+		p.fenceLostDispatch(now, cellName, instance)
+	}
 	return p.replicas.ReconcileInventory(now, cellName, inventory)
 }
 
-// fenceLostInstance names instance, whose success the named cell offers, in the fence of its task, if it began after the backup.
-// The cell then keeps that result, and the task collects it if the restore cannot adopt it. The cell of the earlier fence becomes the partner.
+// fenceLostInstance names instance, whose result the named cell offers, in the fence of its task, if it began after the backup.
+// The cell then keeps that result, and the task collects it if the restore cannot adopt it. The cell of an earlier result becomes the partner.
 func (p *Planner) fenceLostInstance(now int64, cellName string, instance *ledgerpb.Instance) {
-	old := p.state.Task(instance.GetTaskId())
-	if !p.state.MayFenceLostInstance(old, instance.GetEpoch()) || ledger.MayCollect(old, cellName, instance.Epoch) || p.state.Cell(cellName) == nil {
+	task := p.replaceFence(now, cellName, instance)
+	if task == nil {
 		return
 	}
-	task := lifecycle.CopyTask(old)
-	task.FencedInstance = &ledgerpb.FencedInstance{Cell: cellName, Epoch: instance.Epoch, TaskEpoch: old.Epoch, StoppedAt: now, HasExited: true}
-	if earlier := ledger.GetFencedInstance(old); earlier.GetHasExited() {
+	task.FencedInstance.HasExited = true
+	if earlier := ledger.GetFencedInstance(p.state.Task(task.Id)); earlier.GetHasExited() {
 		task.FencedInstance.Partner, task.FencedInstance.PartnerEpoch = earlier.Cell, earlier.Epoch
 	}
 	_ = p.committer.CommitTasks(now, task)
+}
+
+// fenceLostDispatch is fenceLostInstance for an instance without a result, which a disk from the lost history
+// may continue. The task awaits that cell, and takes its work, as for a dispatch that the backup has.
+func (p *Planner) fenceLostDispatch(now int64, cellName string, instance *ledgerpb.Instance) {
+	if task := p.replaceFence(now, cellName, instance); task != nil && !ledger.GetFencedInstance(p.state.Task(task.Id)).GetHasExited() {
+		task.FencedInstance.IsRestoredDispatch, task.FencedInstance.WaitUntil = true, replication.ComputeRestoredWaitEnd(now, task)
+		_ = p.committer.CommitTasks(now, task)
+	}
+}
+
+// replaceFence returns the next revision of the task of instance, with a fence that names instance on the named cell.
+// It returns nil unless instance is of the lost history, and later than what the present fence covers.
+func (p *Planner) replaceFence(now int64, cellName string, instance *ledgerpb.Instance) *ledgerpb.Task {
+	old := p.state.Task(instance.GetTaskId())
+	if ledger.MayCollect(old, cellName, instance.GetEpoch()) || !p.state.MayFenceLostInstance(old, instance.GetEpoch()) || p.state.Cell(cellName) == nil {
+		return nil
+	}
+	task := lifecycle.CopyTask(old)
+	// A finished restore may have counted the failure of instance, from a copy of its result.
+	isFailureCounted := ledger.GetFencedInstance(old).GetIsFailureCounted() || !p.state.IsReconciling() && old.FailedAttempts > 0
+	task.FencedInstance = &ledgerpb.FencedInstance{Cell: cellName, Epoch: instance.Epoch, TaskEpoch: old.Epoch, StoppedAt: now, IsFailureCounted: isFailureCounted}
+	return task
 }
 
 // finishRestore also unblocks each task that has adopted a version. Its dependencies had ended, whatever the

@@ -2,7 +2,6 @@ package planner
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 
@@ -62,25 +61,6 @@ func TestRestoredTaskWithoutDataAwaitsItsCell(t *testing.T) {
 
 	s.offerResult(task.Cell, task.Id, task.Epoch)
 	expectEqual(t, "is collecting", ledger.IsCollecting(s.tasks["job"]), true)
-}
-
-func TestRestoreKeepsTheSuccessOfARolledBackCellOverAnUnacknowledgedFailure(t *testing.T) {
-	s, task := newRestoredShard(t, 1)
-	// The failure was copied and never reported. Its cell then returned on an earlier disk, and ran the job again under its grant.
-	failure := withAncestry(newStoredResult(task, 1, 1, 1, &pb.StoredExit{AttemptNumber: 1, ExitCode: 1}), 1, nil)
-	success := withAncestry(newStoredResult(task, 2, 9, 1, &pb.StoredExit{AttemptNumber: 1}), 2, nil)
-	success.Checkpoint.Ancestry.ClaimingCell = restoredCells[0]
-
-	s.sendInventory(restoredCells[0], &pb.InventoryReport{Versions: []*pb.StoredVersion{success}})
-	for _, cell := range restoredCells[1:] {
-		s.sendInventory(cell, &pb.InventoryReport{Versions: []*pb.StoredVersion{failure}})
-	}
-
-	var violation error
-	if status := s.tasks["job"].Status; status != pb.Status_STATUS_SUCCEEDED {
-		violation = fmt.Errorf("status = %v, expected the success", status)
-	}
-	require.ExpectedFailure(t, "restore-discards-unreplicated-work", violation)
 }
 
 func TestRestoreInfersNoSuccessOfADependencyThatMayHaveFailed(t *testing.T) {
@@ -183,38 +163,29 @@ func TestRejectionAwaitsTheSilentCellOfARestoredDispatch(t *testing.T) {
 }
 
 func TestRestoreKeepsThePointOfAStageBehindAProducerThatIsCollected(t *testing.T) {
-	s := newTestShard(t, len(restoredCells), 1)
-	producer := s.submit("producer", 100, minute, 10*hour, asProgram, onCell(restoredCells[0]), dependingOn())
-	stage := s.submit("stage", 100, minute, 10*hour, asProgram, dependingOn("producer"))
-	s.restore(minute)
-	produced := newStoredResult(producer, 1, 2, 2, &pb.StoredExit{})
-	s.offerResult(producer.Cell, producer.Id, 1)
-	s.sendInventories(newStoredCheckpoint(producer, 1, 1, 1), produced, withProducerResult(newStoredCheckpoint(stage, 1, 1, 0), produced))
+	for name, test := range map[string]struct {
+		committedSequence uint64
+		expectsPoint      bool
+	}{"result that the stage has read": {2, true}, "another result": {3, false}} {
+		t.Run(name, func(t *testing.T) {
+			s := newTestShard(t, len(restoredCells), 1)
+			producer := s.submit("producer", 100, minute, 10*hour, asProgram, onCell(restoredCells[0]), dependingOn())
+			stage := s.submit("stage", 100, minute, 10*hour, asProgram, dependingOn("producer"))
+			s.restore(minute)
+			produced := newStoredResult(producer, 1, 2, 2, &pb.StoredExit{})
+			s.offerResult(producer.Cell, producer.Id, 1)
+			s.sendInventories(newStoredCheckpoint(producer, 1, 1, 1), produced, withProducerResult(newStoredCheckpoint(stage, 1, 1, 0), produced))
 
-	s.execute(newFinishCommand(true)) // The producer's result has not been copied.
-	expectEqual(t, "refusal of the producer", s.reportVersion(newStoredResult(producer, s.tasks["producer"].Epoch, 2, 2, &pb.StoredExit{}), false), pb.Refusal_REFUSAL_NONE)
+			s.execute(newFinishCommand(true)) // The producer's result has not been copied.
+			expectEqual(t, "whether the stage is blocked", ledger.IsBlocked(s.tasks["stage"]), true)
+			committed := newStoredResult(producer, s.tasks["producer"].Epoch, test.committedSequence, 2, &pb.StoredExit{})
+			expectEqual(t, "refusal of the producer", s.reportVersion(committed, false), pb.Refusal_REFUSAL_NONE)
+			s.advanceHearing(5*second, restoredCells...)
 
-	var violation error
-	if ledger.GetResumePoint(s.tasks["stage"]) == nil {
-		violation = errors.New("the stage has no resume point")
+			s.expectStatus("stage", pb.Status_STATUS_STARTED)
+			expectEqual(t, "whether the stage has a resume point", ledger.GetResumePoint(s.tasks["stage"]) != nil, test.expectsPoint)
+		})
 	}
-	require.ExpectedFailure(t, "restore-discards-stage-point", violation)
-}
-
-func TestRestoredTaskCollectsFromADiskThatIsRolledBackAfterItsInventory(t *testing.T) {
-	s := newTestShard(t, len(restoredCells), 1)
-	task := s.submit("job", 100, minute, 10*hour, asProgram, func(spec *pb.Spec) { spec.EarliestStart = s.now + hour })
-	s.restore(minute)
-	s.sendInventories(nil)
-	s.execute(newFinishCommand(false))
-
-	s.offerResult(restoredCells[0], task.Id, 2) // The lost history had dispatched the task, and granted this epoch.
-
-	var violation error
-	if !ledger.IsCollecting(s.tasks["job"]) {
-		violation = errors.New("the task does not collect the result")
-	}
-	require.ExpectedFailure(t, "restore-misses-rolled-back-work", violation)
 }
 
 func TestRestoreAdoptsTheLastCopyOfAResultThatItsCellHasLost(t *testing.T) {

@@ -20,20 +20,26 @@ func (p *Planner) recordSavedPoint(now int64, cellName string, point *ledgerpb.C
 }
 
 // recordFencedPoint records point, which may be nil, if the named cell is one of the task's fenced instance.
+// Only a restore's inventories decide a point of the lost history, since a job's record may name one that
+// has been deleted. The exception is what a rolled-back disk has saved since the restore.
 func (p *Planner) recordFencedPoint(now int64, id uint64, cellName string, point *ledgerpb.CheckpointReport) {
-	old := p.state.Task(id)
-	if ledger.ViewFenceFrom(ledger.GetFencedInstance(old), cellName) != nil && ledger.NeedsObject(old.Spec) && !p.isLeftToInventories(old, cellName, point.GetCheckpoint()) {
+	old, cell, execution := p.state.Task(id), p.state.Cell(cellName), ledger.GetExecution(point.GetCheckpoint())
+	if old == nil || cell == nil || !ledger.NeedsObject(old.Spec) || p.state.MayAdoptData(old) ||
+		ledger.CompareVersions(point.GetCheckpoint().GetContent(), ledger.GetLastVersion(old)) <= 0 {
+		return
+	}
+	isUnlisted := p.state.IsClaimedSinceRestore(old, execution)
+	if isUnlisted {
+		p.fenceLostDispatch(now, cellName, &ledgerpb.Instance{TaskId: id, Epoch: execution.Epoch})
+		old = p.state.Task(id)
+	}
+	switch {
+	case ledger.ViewFenceFrom(ledger.GetFencedInstance(old), cellName) == nil:
+	case isUnlisted:
+		p.commitPoint(now, old, cellName, p.replicas.DesignatePointHolder(now, old, cell, point))
+	case !p.state.HasInventoriesOfEpoch(execution.Epoch):
 		p.commitPoint(now, old, cellName, point)
 	}
-}
-
-// isLeftToInventories reports whether only a restore's inventories decide point, which the named cell reports for the fenced task. A job's
-// record may name a point that the lost history has deleted. But no inventory has listed what the cell's present process has saved, after a
-// rollback of its disk, under an epoch that the backup has issued or granted.
-func (p *Planner) isLeftToInventories(task *ledgerpb.Task, cellName string, point *ledgerpb.Checkpoint) bool {
-	execution, cell := ledger.GetExecution(point), p.state.Cell(cellName)
-	mayBeUnlisted := cell != nil && execution.BootId == cell.Record.Agent.GetBootId() && execution.Epoch <= task.GrantedEpoch
-	return p.state.MayAdoptData(task) || !mayBeUnlisted && p.state.HasInventoriesOfEpoch(execution.Epoch)
 }
 
 func (p *Planner) commitPoint(now int64, old *ledgerpb.Task, cellName string, point *ledgerpb.CheckpointReport) {

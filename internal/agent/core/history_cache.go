@@ -19,6 +19,8 @@ type historyCache struct {
 	discardedInstances []*ledgerpb.DiscardedInstance
 	// acknowledgedContents has, by id, the Object.Content of the last schedule before a reconciliation. It is not exported.
 	acknowledgedContents map[uint64]*ledgerpb.Content
+	// dispatchedInstances has the cell's dispatches in that schedule. It is not exported either.
+	dispatchedInstances []*ledgerpb.Instance
 }
 
 // cacheHistory precedes the application of update.
@@ -27,7 +29,7 @@ func (c *Cell) cacheHistory(update *agentpb.ScheduleUpdate) {
 	if update.Record.GetReconciliation() != ledgerpb.Reconciliation_RECONCILIATION_NONE {
 		h.discardedInstances = c.listDiscardedInstances()
 		if !c.isReconciling() {
-			h.acknowledgedContents = map[uint64]*ledgerpb.Content{}
+			h.acknowledgedContents, h.dispatchedInstances = map[uint64]*ledgerpb.Content{}, c.listDispatchedInstances()
 			for _, o := range c.store.objects {
 				h.acknowledgedContents[o.id] = o.record.GetContent()
 			}
@@ -39,6 +41,16 @@ func (c *Cell) cacheHistory(update *agentpb.ScheduleUpdate) {
 		(record.Reconciliation == ledgerpb.Reconciliation_RECONCILIATION_NONE || ledger.ComparePublications(record.Telemetry, h.record.GetTelemetry()) > 0) {
 		h.record = record
 	}
+}
+
+// listDispatchedInstances returns the instances that the cell's schedule lets it continue after a reset.
+func (c *Cell) listDispatchedInstances() (instances []*ledgerpb.Instance) {
+	for _, j := range c.jobs.all {
+		if j.record.GetCell() == c.config.Name && ledger.GetGrantedEpoch(j.record, c.config.Name) != 0 {
+			instances = append(instances, &ledgerpb.Instance{TaskId: j.id, Epoch: j.record.Epoch})
+		}
+	}
+	return instances
 }
 
 // markAcknowledgedVersions sets IsAcknowledged in each of versions that a schedule has shown as acknowledged.

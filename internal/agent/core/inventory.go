@@ -70,6 +70,7 @@ func (c *Cell) advanceInventory() (wakeAt int64) {
 				Versions: v.unreported[:v.countVersionsInPart()], Notices: getFirstPart(v.unreportedNotices), DiscardedInstances: getFirstPart(v.unreportedDiscards),
 				IsLast: v.isLastPart(), SensedLimit: &ledgerpb.LimitStep{Power: c.budget.reading.Power, Heat: c.budget.reading.Heat},
 				PreviousRecord: c.history.record, PreviousCellCount: c.history.shardCellCount, CellCountTime: c.history.cellCountTime,
+				DispatchedInstances: c.history.dispatchedInstances,
 			},
 		}})
 	}

@@ -32,6 +32,20 @@ func TestInventoryMarksOnlyWhatWasAcknowledgedBeforeTheRestore(t *testing.T) {
 	}
 }
 
+func TestInventoryListsTheDispatchesFromBeforeTheRestore(t *testing.T) {
+	granted := newDispatchedTask(1, 60*second)
+	granted.Dispatch.ResetEpoch = 2
+	h := newHarness(t, granted, newDispatchedTask(2, 60*second))
+	h.cell.SetSensorLost(false)
+
+	h.connect(&pb.Cell{Reconciliation: pb.Reconciliation_RECONCILIATION_INVENTORY_DUE})
+	h.complete(core.OperationList, core.Result{})
+
+	if instances := takeReport(h, (*pb.Report).GetInventory).DispatchedInstances; len(instances) != 1 || instances[0].TaskId != 1 || instances[0].Epoch != 1 {
+		t.Errorf("dispatched_instances = %v, expected epoch 1 of task 1", instances)
+	}
+}
+
 func TestListedOutputsShortenAnInventoryPart(t *testing.T) {
 	h := newDisconnectedHarness(t, core.Config{})
 	h.cell.SetSensorLost(false)

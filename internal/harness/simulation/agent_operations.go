@@ -31,6 +31,8 @@ type cellDisk struct {
 	stalledUntil time.Duration
 	// rolledBackAt is when an image last replaced the content, or 0.
 	rolledBackAt time.Duration
+	// erasedVersions lists the copies that rollbacks have removed.
+	erasedVersions []versionKey
 }
 
 // storedVersion is one cell's copy of a version.

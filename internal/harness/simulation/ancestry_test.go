@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -75,6 +76,51 @@ func TestCheckerFindsAStageThatHasReadAnUncommittedResult(t *testing.T) {
 				expectViolation(t, checker, test.isViolation)
 			})
 		}
+	}
+}
+
+func TestCheckerFindsAStageThatResumesFromAnUncommittedResult(t *testing.T) {
+	for digest, isViolation := range map[string]bool{"read": false, "other": true} {
+		producer, old := newRunningTask(1, "producer"), newRunningTask(2, "stage")
+		producer.Status, producer.Checkpoint = ledgerpb.Status_STATUS_SUCCEEDED, newVersion(3, digest)
+		point := newVersion(1, "point")
+		point.Ancestry = &ledgerpb.Ancestry{ProducerResults: []*ledgerpb.ProducerResult{{TaskId: producer.Id}}}
+		old.Status, old.Recovery = ledgerpb.Status_STATUS_PENDING, &ledgerpb.Recovery{Points: []*ledgerpb.Checkpoint{point}, LastVersion: point.Content}
+		checker, tasks := newCheckerWithTasks(producer, old)
+		checker.readResults[versionKey{id: old.Id, epoch: 1}] = map[uint64]string{producer.Id: "tree:read"}
+		tasks[1].Status = ledgerpb.Status_STATUS_STARTED
+
+		checker.checkStage(old, tasks[1])
+
+		expectViolation(t, checker, isViolation)
+	}
+}
+
+func TestCheckerAllowsTheLossOfACheckpointOnlyIfRollbacksHaveErasedIt(t *testing.T) {
+	acknowledged := newVersion(1, "acknowledged")
+	erased := &cellDisk{erasedVersions: []versionKey{getVersionKey(1, acknowledged.Content)}}
+	for name, test := range map[string]struct {
+		counted, uncounted *cellDisk
+		isViolation        bool
+	}{
+		"erased by a rollback":  {erased, &cellDisk{}, false},
+		"deleted by its agent":  {&cellDisk{}, &cellDisk{}, true},
+		"copy on a further one": {erased, &cellDisk{objects: map[uint64][]*storedVersion{1: {{content: acknowledged.Content}}}}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			lost := newRunningTask(1, "job")
+			lost.Checkpoint = acknowledged
+			checker, _ := newCheckerWithTasks(newRunningTask(1, "job"))
+			disks := map[string]*cellDisk{"counted": test.counted, "uncounted": test.uncounted}
+			checker.findDisk = func(name string) *cellDisk { return disks[name] }
+			checker.cells = map[string]*ledgerpb.Cell{"counted": {}, "uncounted": {}}
+			checker.lostRecords, checker.lostRevisions = map[uint64]*ledgerpb.Task{1: lost}, map[uint64][]*ledgerpb.Task{1: {lost}}
+			checker.lostObjects = map[uint64]*ledgerpb.Object{1: {Replicas: []*ledgerpb.Replica{{Cell: "counted", Verified: true}}}}
+
+			checker.checkRestoreEnd(&ledgerpb.Transaction{Settings: []*ledgerpb.Setting{{Key: ledger.ReconcilingKey}}})
+
+			expectViolation(t, checker, test.isViolation)
+		})
 	}
 }
 

@@ -40,6 +40,7 @@ func isDeliveringOffer(task *ledgerpb.Task) bool {
 // and that a reported one is given up only with its cell, its disk or its agent's process.
 func (l *ledgerChecker) checkCollection(old, task *ledgerpb.Task) {
 	c := l.cluster
+	l.recordLostFence(task)
 	if isCollecting(task) && task.Epoch != old.GetEpoch() {
 		c.counters["collecting instances"]++
 	}

@@ -41,6 +41,13 @@ func (c *cell) injectRollback(time.Duration) func() {
 	}
 	return func() {
 		c.crash()
+		for _, id := range slices.Sorted(maps.Keys(disk.objects)) {
+			for _, version := range disk.objects[id] {
+				if !slices.Contains(objects[id], version) {
+					disk.erasedVersions = append(disk.erasedVersions, getVersionKey(id, version.content))
+				}
+			}
+		}
 		disk.objects, disk.exits, disk.schedule, disk.scheduleClockOffset = objects, exits, schedule, clockOffset
 		disk.rolledBackAt = c.fleet.Now()
 		for id, versions := range objects {

@@ -148,7 +148,7 @@ func (l *ledgerChecker) checkPipeline(old, task *ledgerpb.Task) {
 	}
 	for _, name := range pipeline.DependsOn {
 		c.counters["dependencies met"]++
-		if slices.Contains(pipeline.Tolerance.GetFailedRequestIds(), name) && l.hasEverFailed(name) {
+		if slices.Contains(pipeline.Tolerance.GetFailedRequestIds(), name) && (l.hasEverFailed(name) || slices.ContainsFunc(l.lostRevisions[l.taskIDs[name]], hasEndedWithoutSuccess)) {
 			c.counters["failed dependencies tolerated"]++
 		} else if l.lostEnds[name] && ledger.GetResumePoint(task) != nil {
 			c.counters["stages resumed behind an end that a restore has lost"]++
@@ -162,7 +162,9 @@ func (l *ledgerChecker) checkPipeline(old, task *ledgerpb.Task) {
 }
 
 func (l *ledgerChecker) hasEverFailed(requestID string) bool {
-	return slices.ContainsFunc(l.revisions[l.taskIDs[requestID]], func(record *ledgerpb.Task) bool {
-		return !isLive(record) && record.Status != ledgerpb.Status_STATUS_SUCCEEDED
-	})
+	return slices.ContainsFunc(l.revisions[l.taskIDs[requestID]], hasEndedWithoutSuccess)
+}
+
+func hasEndedWithoutSuccess(task *ledgerpb.Task) bool {
+	return !isLive(task) && task.Status != ledgerpb.Status_STATUS_SUCCEEDED
 }

@@ -20,7 +20,9 @@ func (l *ledgerChecker) checkAdoption(old, task *ledgerpb.Task) {
 		}
 		if ancestor = version.GetContent(); version != nil && isNewPoint(old, ancestor) {
 			l.cluster.counters["versions adopted by a restore"]++
-			l.checkReadResults(task, ancestor.Epoch)
+			if version == task.Checkpoint || !ledger.IsBlocked(task) || !namesProducers(version) { // checkStage checks the others before their use.
+				l.checkReadResults(task, ancestor.Epoch)
+			}
 		}
 	}
 }
@@ -87,13 +89,15 @@ func (l *ledgerChecker) checkRestoreEnd(transaction *ledgerpb.Transaction) {
 	for _, revisions := range listByKey(l.revisions) {
 		task := revisions[len(revisions)-1]
 		content, lost := task.Checkpoint.GetContent(), l.lostRecords[task.Id]
-		if !l.descendsFrom(content, lost.GetCheckpoint().GetContent()) {
-			l.cluster.Failf("P3: the restore has lost the acknowledged checkpoint {%v}, which is on the disks of %v, of %v",
-				lost.Checkpoint.Content, l.listDisksWith(task.Id, lost.Checkpoint.Content), taskSummary{task})
+		surviving := l.findSurvivingCheckpoint(lost)
+		if !l.descendsFrom(content, surviving) {
+			l.cluster.Failf("P3: the restore has lost the acknowledged checkpoint {%v}, which is on the disks of %v, of %v", surviving, l.listDisksWith(task.Id, surviving), taskSummary{task})
 		}
 		// A requeue that no cell has kept is lost, and a later one begins another count.
 		if lost != nil && lost.RequeueCount == task.RequeueCount {
-			l.checkRestoredOutcome(lost, task)
+			if ledger.CompareVersions(surviving, lost.Checkpoint.GetContent()) == 0 {
+				l.checkRestoredOutcome(lost, task)
+			}
 			l.checkRestoredAttempts(lost, task)
 		}
 		l.lastDigests[task.Id] = getLastDigest(content)
@@ -101,7 +105,24 @@ func (l *ledgerChecker) checkRestoreEnd(transaction *ledgerpb.Transaction) {
 			l.committedDigests[digest] = true
 		}
 	}
-	l.lostRecords, l.lostRevisions, l.returnedHistory = nil, nil, nil
+	l.lostRecords, l.returnedHistory = nil, nil
+}
+
+// findSurvivingCheckpoint returns the content of the checkpoint of lost, which may be nil. If rollbacks have
+// erased each copy that the ledger counted, and no other exists, it returns the last earlier one that a disk has, or nil.
+func (l *ledgerChecker) findSurvivingCheckpoint(lost *ledgerpb.Task) *ledgerpb.Content {
+	content, replicas := lost.GetCheckpoint().GetContent(), l.lostObjects[lost.GetId()].GetReplicas()
+	if len(replicas) == 0 || !ledger.HasData(content) || slices.ContainsFunc(replicas, func(replica *ledgerpb.Replica) bool {
+		return replica.Verified && !slices.Contains(l.findDisk(replica.Cell).erasedVersions, getVersionKey(lost.Id, content))
+	}) {
+		return content
+	}
+	for _, revision := range slices.Backward(l.lostRevisions[lost.Id]) {
+		if content := revision.Checkpoint.GetContent(); len(l.listDisksWith(lost.Id, content)) > 0 {
+			return content
+		}
+	}
+	return nil
 }
 
 // listDisksWith returns the cells whose present disks have an intact copy of content.

@@ -98,7 +98,8 @@ func (w *savedWork) isDestroyed() bool {
 // isEndedBy reports whether end is a revision that the work's instance does not outlast.
 func (w *savedWork) isEndedBy(end *instanceEnd) bool {
 	if !isLive(end.task) {
-		return end.task.Epoch >= w.dispatchedEpoch
+		// The record of a refused claim no longer names its dispatch.
+		return end.task.Epoch >= w.dispatchedEpoch || ledger.GetGrantedEpoch(end.old, w.cell.name) == w.epoch
 	}
 	if !end.runsJob {
 		return w.point != nil && ledger.FindPoint(end.old, w.point.Content) != nil && ledger.FindPoint(end.task, w.point.Content) == nil
@@ -204,7 +205,7 @@ func (l *ledgerChecker) isDiscarded(work *savedWork, end *instanceEnd) bool {
 	task, fallback := end.task, end.getFallback()
 	isRivalAdopted := work.epoch != work.dispatchedEpoch && ledger.IsStarted(task) && task.Epoch == ledger.GetGrantedEpoch(end.old, task.Cell)
 	switch {
-	case task.Status == ledgerpb.Status_STATUS_SUCCEEDED, task.Status == ledgerpb.Status_STATUS_CANCELLED, end.hasLostProducer:
+	case task.Status == ledgerpb.Status_STATUS_SUCCEEDED, task.Status == ledgerpb.Status_STATUS_CANCELLED, end.hasLostProducer, l.hasReadVoidResult(task.Id, work.epoch):
 		return false
 	case work.disk.rolledBackAt > 0 && (isRivalAdopted || work.disk.rolledBackAt > end.committedAt && work.savedAt > end.committedAt):
 		return false // A rolled-back disk has used a grant that the task no longer had, or beside its partner.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/server/submission"
 )
@@ -64,9 +65,12 @@ func (a *agent) observeStageEvent(event *umbrav1.JobEvent) {
 	a.fleet.counters["stages started on board"]++
 }
 
-// checkStage checks that a stage saves a version or succeeds only if the results from which it has started are the committed ones.
+// checkStage checks that a stage saves a version, resumes from a point or succeeds only if the results from which it has started are the committed ones.
 func (l *ledgerChecker) checkStage(old, task *ledgerpb.Task) {
 	points := task.Recovery.GetPoints()
+	if len(points) > 0 && ledger.IsStarted(task) && !ledger.IsStarted(old) && namesProducers(points[len(points)-1]) {
+		l.checkReadResults(task, points[len(points)-1].Content.Epoch)
+	}
 	if task.Status != ledgerpb.Status_STATUS_SUCCEEDED && !isNewPoint(old, task.Checkpoint.GetContent()) && (len(points) == 0 || !isNewPoint(old, points[len(points)-1].Content)) {
 		return
 	}
@@ -75,6 +79,20 @@ func (l *ledgerChecker) checkStage(old, task *ledgerpb.Task) {
 		epoch = old.FencedInstance.Epoch
 	}
 	l.checkReadResults(task, epoch)
+}
+
+func namesProducers(version *ledgerpb.Checkpoint) bool {
+	return len(version.Ancestry.GetProducerResults()) > 0
+}
+
+// hasReadVoidResult reports whether the instance of epoch of the task with the given id has started behind a producer that has ended without success.
+func (l *ledgerChecker) hasReadVoidResult(id, epoch uint64) bool {
+	for producerID := range l.readResults[versionKey{id: id, epoch: epoch}] {
+		if revisions := l.revisions[producerID]; len(revisions) > 0 && hasEndedWithoutSuccess(revisions[len(revisions)-1]) {
+			return true
+		}
+	}
+	return false
 }
 
 // checkReadResults checks the results from which the task's instance of epoch has started. During a restore, the lost history may have committed them.

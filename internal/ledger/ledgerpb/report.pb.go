@@ -2137,8 +2137,10 @@ type InventoryReport struct {
 	DiscardedInstances []*DiscardedInstance `protobuf:"bytes,7,rep,name=discarded_instances,json=discardedInstances,proto3" json:"discarded_instances,omitempty"`
 	// The ledger time at which the agent first saw previous_cell_count.
 	CellCountTime int64 `protobuf:"varint,8,opt,name=cell_count_time,json=cellCountTime,proto3" json:"cell_count_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The dispatches of the cell in its last schedule from before the restore. A disk from that time can still use their grants.
+	DispatchedInstances []*Instance `protobuf:"bytes,9,rep,name=dispatched_instances,json=dispatchedInstances,proto3" json:"dispatched_instances,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *InventoryReport) Reset() {
@@ -2225,6 +2227,13 @@ func (x *InventoryReport) GetCellCountTime() int64 {
 		return x.CellCountTime
 	}
 	return 0
+}
+
+func (x *InventoryReport) GetDispatchedInstances() []*Instance {
+	if x != nil {
+		return x.DispatchedInstances
+	}
+	return nil
 }
 
 // DiscardedInstance is an instance that the ledger has ended without acknowledging a result of it.
@@ -3078,7 +3087,7 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\tobject_id\x18\x01 \x01(\x04R\bobjectId\x12\x1f\n" +
 	"\vfailed_cell\x18\x02 \x01(\tR\n" +
 	"failedCell\x12!\n" +
-	"\fis_congested\x18\x03 \x01(\bR\visCongested\"\xba\x03\n" +
+	"\fis_congested\x18\x03 \x01(\bR\visCongested\"\x85\x04\n" +
 	"\x0fInventoryReport\x127\n" +
 	"\bversions\x18\x01 \x03(\v2\x1b.umbra.ledger.StoredVersionR\bversions\x12\x17\n" +
 	"\ais_last\x18\x02 \x01(\bR\x06isLast\x12:\n" +
@@ -3087,7 +3096,8 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x0fprevious_record\x18\x05 \x01(\v2\x12.umbra.ledger.CellR\x0epreviousRecord\x12.\n" +
 	"\x13previous_cell_count\x18\x06 \x01(\rR\x11previousCellCount\x12P\n" +
 	"\x13discarded_instances\x18\a \x03(\v2\x1f.umbra.ledger.DiscardedInstanceR\x12discardedInstances\x12&\n" +
-	"\x0fcell_count_time\x18\b \x01(\x03R\rcellCountTime\"s\n" +
+	"\x0fcell_count_time\x18\b \x01(\x03R\rcellCountTime\x12I\n" +
+	"\x14dispatched_instances\x18\t \x03(\v2\x16.umbra.ledger.InstanceR\x13dispatchedInstances\"s\n" +
 	"\x11DiscardedInstance\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12-\n" +
@@ -3283,26 +3293,27 @@ var file_ledger_ledgerpb_report_proto_depIdxs = []int32{
 	27, // 62: umbra.ledger.InventoryReport.notices:type_name -> umbra.ledger.TaskNotice
 	42, // 63: umbra.ledger.InventoryReport.previous_record:type_name -> umbra.ledger.Cell
 	26, // 64: umbra.ledger.InventoryReport.discarded_instances:type_name -> umbra.ledger.DiscardedInstance
-	43, // 65: umbra.ledger.DiscardedInstance.logs:type_name -> umbra.ledger.UnsavedLogs
-	44, // 66: umbra.ledger.TaskNotice.amendment:type_name -> umbra.ledger.Amendment
-	29, // 67: umbra.ledger.TaskNotice.requeue:type_name -> umbra.ledger.StoredVersion
-	45, // 68: umbra.ledger.TaskNotice.last_version:type_name -> umbra.ledger.Content
-	44, // 69: umbra.ledger.TaskNotice.final_amendment:type_name -> umbra.ledger.Amendment
-	46, // 70: umbra.ledger.TaskNotice.rejection:type_name -> umbra.ledger.Decision
-	27, // 71: umbra.ledger.TaskNotices.notices:type_name -> umbra.ledger.TaskNotice
-	38, // 72: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	30, // 73: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
-	32, // 74: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
-	43, // 75: umbra.ledger.ListedVersions.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
-	38, // 76: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	30, // 77: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
-	47, // 78: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
-	3,  // 79: umbra.ledger.DrawReport.instance:type_name -> umbra.ledger.Instance
-	80, // [80:80] is the sub-list for method output_type
-	80, // [80:80] is the sub-list for method input_type
-	80, // [80:80] is the sub-list for extension type_name
-	80, // [80:80] is the sub-list for extension extendee
-	0,  // [0:80] is the sub-list for field type_name
+	3,  // 65: umbra.ledger.InventoryReport.dispatched_instances:type_name -> umbra.ledger.Instance
+	43, // 66: umbra.ledger.DiscardedInstance.logs:type_name -> umbra.ledger.UnsavedLogs
+	44, // 67: umbra.ledger.TaskNotice.amendment:type_name -> umbra.ledger.Amendment
+	29, // 68: umbra.ledger.TaskNotice.requeue:type_name -> umbra.ledger.StoredVersion
+	45, // 69: umbra.ledger.TaskNotice.last_version:type_name -> umbra.ledger.Content
+	44, // 70: umbra.ledger.TaskNotice.final_amendment:type_name -> umbra.ledger.Amendment
+	46, // 71: umbra.ledger.TaskNotice.rejection:type_name -> umbra.ledger.Decision
+	27, // 72: umbra.ledger.TaskNotices.notices:type_name -> umbra.ledger.TaskNotice
+	38, // 73: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	30, // 74: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
+	32, // 75: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
+	43, // 76: umbra.ledger.ListedVersions.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
+	38, // 77: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	30, // 78: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
+	47, // 79: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
+	3,  // 80: umbra.ledger.DrawReport.instance:type_name -> umbra.ledger.Instance
+	81, // [81:81] is the sub-list for method output_type
+	81, // [81:81] is the sub-list for method input_type
+	81, // [81:81] is the sub-list for extension type_name
+	81, // [81:81] is the sub-list for extension extendee
+	0,  // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_report_proto_init() }

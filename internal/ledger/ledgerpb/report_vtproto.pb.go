@@ -2195,6 +2195,18 @@ func (m *InventoryReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.DispatchedInstances) > 0 {
+		for iNdEx := len(m.DispatchedInstances) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.DispatchedInstances[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4a
+		}
+	}
 	if m.CellCountTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CellCountTime))
 		i--
@@ -3636,6 +3648,12 @@ func (m *InventoryReport) SizeVT() (n int) {
 	}
 	if m.CellCountTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CellCountTime))
+	}
+	if len(m.DispatchedInstances) > 0 {
+		for _, e := range m.DispatchedInstances {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8628,6 +8646,40 @@ func (m *InventoryReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DispatchedInstances", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DispatchedInstances = append(m.DispatchedInstances, &Instance{})
+			if err := m.DispatchedInstances[len(m.DispatchedInstances)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

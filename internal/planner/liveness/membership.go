@@ -46,7 +46,8 @@ func (m *Monitor) connectCell(now int64, registration *ledgerpb.Registration) *l
 	} else {
 		record = m.newCellRecord(now, registration)
 	}
-	if record.Agent == nil && m.state.IsReconciling() {
+	// A new process may have another image of the disk than the one that an inventory has listed.
+	if m.state.IsReconciling() && (record.Agent == nil || record.Agent.BootId != registration.Agent.GetBootId()) {
 		record.Reconciliation = ledgerpb.Reconciliation_RECONCILIATION_INVENTORY_DUE
 	}
 	if record.Platform != registration.Platform {
@@ -170,6 +171,10 @@ func (m *Monitor) RestartLostInstance(now int64, old *ledgerpb.Task, agent *ledg
 		lifecycle.ReleaseCell(now, task)
 	}
 	m.placer.DecideOrReject(now, task, umbrav1.ReasonCode_REASON_CODE_INSTANCE_RESTARTED)
+	// A late registration may be that of a process whose successor has the result, so the rejection awaits the cell's answer.
+	if task.Status == ledgerpb.Status_STATUS_REJECTED {
+		task.FencedInstance = lifecycle.DescribeFence(now, old)
+	}
 	return task
 }
 

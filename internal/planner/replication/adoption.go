@@ -98,14 +98,19 @@ func (m *Manager) listHeldVersions(task *ledgerpb.Task, listed *ledgerpb.ListedV
 			cancellation != nil && ledger.CompareVersions(content, cancellation.LastVersion) > 0 {
 			continue
 		}
-		version.Holders = slices.DeleteFunc(version.Holders, func(holder *ledgerpb.Replica) bool {
-			return m.state.Cell(holder.Cell) == nil || !m.state.IsCurrent(holder)
-		})
-		if len(version.Holders) > 0 && ledger.CompareVersions(version.Checkpoint.Content, task.Checkpoint.GetContent()) >= 0 {
+		if m.keepPresentHolders(version) && ledger.CompareVersions(version.Checkpoint.Content, task.Checkpoint.GetContent()) >= 0 {
 			versions = append(versions, version)
 		}
 	}
 	return m.omitForeignVersions(task, versions)
+}
+
+// keepPresentHolders removes from version the holders whose cell or disk is gone, and reports whether one remains.
+func (m *Manager) keepPresentHolders(version *ledgerpb.ListedVersion) bool {
+	version.Holders = slices.DeleteFunc(version.Holders, func(holder *ledgerpb.Replica) bool {
+		return m.state.Cell(holder.Cell) == nil || !m.state.IsCurrent(holder)
+	})
+	return len(version.Holders) > 0
 }
 
 func (m *Manager) adoptVersions(now int64, old *ledgerpb.Task, versions []*ledgerpb.ListedVersion, report *umbrav1.RestoreReport) error {
@@ -134,7 +139,7 @@ func (m *Manager) adoptVersions(now int64, old *ledgerpb.Task, versions []*ledge
 			m.adoptPoint(now, task, object, version)
 		}
 	}
-	if !hasSameDependencies || last.LastProducerId != 0 && last.LastProducerId != ledger.FindLastProducerID(task.Spec) {
+	if !hasSameDependencies || hasOtherInputs(task, last) {
 		ledger.UnbindInputs(task)
 	} else if ledger.GetResumePoint(task) == ledger.GetResumePoint(old) {
 		return nil
@@ -143,6 +148,11 @@ func (m *Manager) adoptVersions(now int64, old *ledgerpb.Task, versions []*ledge
 	lifecycle.RewindProgress(now, task)
 	report.NewerCheckpoints = append(report.NewerCheckpoints, toTaskName(task))
 	return m.committer.Commit(transaction)
+}
+
+// hasOtherInputs reports whether version has read the outputs of a producer to which the restored task is not bound.
+func hasOtherInputs(task *ledgerpb.Task, version *ledgerpb.ListedVersion) bool {
+	return version.LastProducerId != 0 && version.LastProducerId != ledger.FindLastProducerID(task.Spec)
 }
 
 // listCandidates returns those of versions that the task may adopt, and the one among them that ends it, or nil.

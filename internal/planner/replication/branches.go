@@ -22,7 +22,13 @@ func (m *Manager) omitForeignVersions(task *ledgerpb.Task, versions []*ledgerpb.
 		}
 		return ledger.CompareVersions(checkpoint.Content, task.Checkpoint.GetContent()) != 0 && !m.state.MayFollow(task, task.Checkpoint, checkpoint)
 	})
-	return slices.DeleteFunc(slices.Clone(versions), func(version *ledgerpb.ListedVersion) bool { return m.isRefutedClaim(task, version, versions) })
+	var kept []*ledgerpb.ListedVersion
+	for _, version := range versions {
+		if !m.isRefutedClaim(task, version, kept, versions) {
+			kept = append(kept, version)
+		}
+	}
+	return kept
 }
 
 // hasCancelledProducer reports whether the restore has yet to cancel a producer from whose result version descends.
@@ -33,22 +39,39 @@ func (m *Manager) hasCancelledProducer(version *ledgerpb.Checkpoint) bool {
 	})
 }
 
-// isRefutedClaim reports whether claimed was captured under a claim whose adoption versions do not show, and an earlier version
-// of another branch may have been acknowledged. Rollbacks may have left one copy of that, but not on the claiming cell.
-func (m *Manager) isRefutedClaim(task *ledgerpb.Task, claimed *ledgerpb.ListedVersion, versions []*ledgerpb.ListedVersion) bool {
+// isRefutedClaim reports whether claimed, one of versions, was captured under a claim, and yields to one of earlier that is of another branch. That one was
+// acknowledged, or may have been and versions do not show the claim's adoption. Rollbacks may have left one copy of it, but not on the claiming cell.
+func (m *Manager) isRefutedClaim(task *ledgerpb.Task, claimed *ledgerpb.ListedVersion, earlier, versions []*ledgerpb.ListedVersion) bool {
 	cellName := claimed.Checkpoint.Ancestry.GetClaimingCell()
-	if cellName == "" || claimed.IsAcknowledged || showsAdoption(claimed, versions) {
+	if cellName == "" || claimed.IsAcknowledged {
 		return false
 	}
 	// The ledger collects a result under a new epoch, which it would not have issued after acknowledging a success.
 	isCollected := claimed.Checkpoint.Content.Epoch > ledger.GetExecution(claimed.Checkpoint).Epoch
-	return slices.ContainsFunc(versions[:slices.Index(versions, claimed)], func(earlier *ledgerpb.ListedVersion) bool {
-		if isCollected && earlier.Exit != nil && !isFailure(earlier.Exit) {
+	return slices.ContainsFunc(earlier, func(rival *ledgerpb.ListedVersion) bool {
+		switch {
+		case ledger.ContinuesCheckpoint(claimed.Checkpoint, rival.Checkpoint), isCollected && isSuccess(rival.Exit):
 			return false
+		case rival.IsAcknowledged:
+			return true
+		case isSuccess(claimed.Exit) && isFailure(rival.Exit) && rival.Exit.ExitedAt > m.readReportSummary().RestoreTime.AsTime().UnixMilli():
+			return false // The lost history had ended before that failure.
 		}
-		isCopied := slices.ContainsFunc(earlier.Holders, func(holder *ledgerpb.Replica) bool { return holder.Cell != cellName })
-		isRetried := isFailure(earlier.Exit) && (!isClassifiable(earlier) || !m.classifyResult(task, earlier).IsFinal())
-		return (earlier.IsAcknowledged || isCopied && !isRetried) && !ledger.ContinuesCheckpoint(claimed.Checkpoint, earlier.Checkpoint)
+		isCopied := slices.ContainsFunc(rival.Holders, func(holder *ledgerpb.Replica) bool { return holder.Cell != cellName })
+		isRetried := isFailure(rival.Exit) && (!isClassifiable(rival) || !m.classifyResult(task, rival).IsFinal())
+		return isCopied && !isRetried && !showsAdoption(claimed, versions) && !subsumesVersion(task, claimed, rival, earlier)
+	})
+}
+
+// subsumesVersion reports whether claimed loses nothing of rival, a version of another branch, even if that was acknowledged. claimed has more work, and
+// rival has no outcome and only the outputs of a common ancestor. That is the task's checkpoint, or one of earlier with as many copies.
+func subsumesVersion(task *ledgerpb.Task, claimed, rival *ledgerpb.ListedVersion, earlier []*ledgerpb.ListedVersion) bool {
+	if showsEnd(task, rival) || !isSuccess(claimed.Exit) && claimed.Checkpoint.WorkDone <= rival.Checkpoint.WorkDone {
+		return false
+	}
+	return rival.Checkpoint.OutputCount == task.Checkpoint.GetOutputCount() || slices.ContainsFunc(earlier, func(ancestor *ledgerpb.ListedVersion) bool {
+		return ancestor.Checkpoint.OutputCount == rival.Checkpoint.OutputCount && countCopies(ancestor) >= countCopies(rival) &&
+			ledger.ContinuesVersion(rival.Checkpoint, ancestor.Checkpoint) && ledger.ContinuesVersion(claimed.Checkpoint, ancestor.Checkpoint)
 	})
 }
 

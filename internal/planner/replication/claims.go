@@ -7,6 +7,7 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
 // CanHoldPartnerCopy reports whether cell is or can become a replica of the task's object, if it needs one.
@@ -41,6 +42,20 @@ func (m *Manager) AddClaimedPoint(transaction *ledgerpb.Transaction, task *ledge
 	}
 	epoch := point.Content.GetEpoch()
 	return ledger.IsEpochOfLastInstance(m.state.Task(task.Id), epoch) && m.addPoint(transaction, task, epoch, report, []string{cellName}) == nil
+}
+
+// DesignatePointHolder makes cell a replica of the task's object, if it has the storage, and returns report with the receipt of that replica.
+// The point's own receipt is for a grant of the lost history. A cell deletes nothing until its ContactReport has an answer.
+func (m *Manager) DesignatePointHolder(now int64, task *ledgerpb.Task, cell *ledger.Cell, report *ledgerpb.CheckpointReport) *ledgerpb.CheckpointReport {
+	transaction := m.committer.NewTransaction(now)
+	object := m.IncludeObject(transaction, task)
+	if ledger.FindReplica(object, cell.Name) == nil && object.ReservedBytes > cell.GetVacancy().Get(timeline.Storage) {
+		return report
+	}
+	report = ledger.CopyMessage(report)
+	report.Receipts = []*ledgerpb.Receipt{{Cell: cell.Name, Grant: m.DesignateReplica(object, cell.Record).Grant}}
+	_ = m.committer.Commit(transaction) // Without the replica, the point is refused.
+	return report
 }
 
 // RecordClaimedLogs has the named cell keep the logs of the instance that it has run under a granted epoch, which the ledger

@@ -78,6 +78,17 @@ func hasHolderOfEarlierVersion(task *ledgerpb.Task, result *ledgerpb.ListedVersi
 	})
 }
 
+// countDiscardedAttempts returns the failed attempts of task that discards show. A task whose
+// last attempt has failed without a result runs again, like any that has left no data.
+func countDiscardedAttempts(task *ledgerpb.Task, discards []*ledgerpb.UnsavedLogs) (count uint32) {
+	for _, discard := range discards {
+		if discard.RequeueCount == task.RequeueCount {
+			count = max(count, min(discard.FailedAttempts, max(1, task.Spec.MaxAttempts)-1))
+		}
+	}
+	return count
+}
+
 // adoptFailedAttempts counts the attempts of the task with the given id, if it is still live, that have failed since the backup: those
 // that the ledger has discarded, and one whose result is among versions and was not reported.
 func (m *Manager) adoptFailedAttempts(now int64, id uint64, discards []*ledgerpb.UnsavedLogs, versions []*ledgerpb.ListedVersion) error {
@@ -86,12 +97,7 @@ func (m *Manager) adoptFailedAttempts(now int64, id uint64, discards []*ledgerpb
 		return nil
 	}
 	task := lifecycle.CopyTask(old)
-	for _, discard := range discards {
-		if discard.RequeueCount == task.RequeueCount {
-			// A task whose last attempt has failed without a result runs again, like any that has left no data.
-			task.FailedAttempts = max(task.FailedAttempts, min(discard.FailedAttempts, max(1, task.Spec.MaxAttempts)-1))
-		}
-	}
+	task.FailedAttempts = max(task.FailedAttempts, countDiscardedAttempts(task, discards))
 	requeueEpoch := m.MergeNotices(task).requeue.GetEpoch()
 	for _, version := range versions {
 		isCurrent := version.Checkpoint.Content.Epoch > requeueEpoch && ledger.CompareVersions(version.Checkpoint.Content, old.Checkpoint.GetContent()) > 0
@@ -114,6 +120,8 @@ func (m *Manager) adoptFailedAttempts(now int64, id uint64, discards []*ledgerpb
 func isFailure(exit *ledgerpb.StoredExit) bool {
 	return exit.GetExitCode() != 0 || exit.GetFailure() != ""
 }
+
+func isSuccess(exit *ledgerpb.StoredExit) bool { return exit != nil && !isFailure(exit) }
 
 // wasRetried infers, for a label that lacks the inputs of lifecycle.ClassifyExit, whether result cannot have been
 // acknowledged and the task has another attempt. earlier holds the versions before it.
@@ -166,7 +174,9 @@ func (m *Manager) adoptOutcome(now int64, task *ledgerpb.Task, exit *ledgerpb.St
 		return
 	}
 	task.ExitCode, task.Failure = &exit.ExitCode, ""
-	task.FailedAttempts = countEarlierFailures(task, exit)
+	// A disk that was rolled back repeats the number of an attempt that has failed.
+	discards := decodeListedVersions(m.state.Setting(ledger.MakeListedVersionsKey(task.Id))).UnsavedLogs
+	task.FailedAttempts = max(countEarlierFailures(task, exit), countDiscardedAttempts(task, discards))
 	if isFailure(exit) {
 		task.FailedAttempts++
 		task.Failure = lifecycle.DescribeFailure(toExitReport(exit))

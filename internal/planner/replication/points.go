@@ -124,11 +124,11 @@ func (m *Manager) isRemote(task *ledgerpb.Task, cellName string) bool {
 	return m.FindPlatformOf(cellName) != m.FindPlatformOf(task.Cell)
 }
 
-// chooseResumePoint discards the last points of task, the new record of a new instance, that no disk has any more.
+// chooseResumePoint discards the last points of task, the new record of a new instance, that no disk has any more, or that have read an uncommitted result.
 func (m *Manager) chooseResumePoint(now int64, task *ledgerpb.Task, object *ledgerpb.Object) {
 	points := ledger.GetPoints(task)
 	keptCount := len(points)
-	for keptCount > 0 && !m.isPointHeld(object, points[keptCount-1]) {
+	for keptCount > 0 && (!m.isPointHeld(object, points[keptCount-1]) || m.state.HasUncommittedInput(points[keptCount-1])) {
 		keptCount--
 	}
 	if keptCount < len(points) {

@@ -48,3 +48,42 @@ func (m *Manager) finishProducer(now int64, id uint64, consumerIDs []uint64, rep
 	transaction.ConsumerIds = consumerIDs
 	return m.committer.Commit(transaction)
 }
+
+// adoptStagePoints follows the last adoption. Each stage that has no version yet takes, as a
+// recovery point, its newest one that has read only results which are committed or await their collection.
+func (m *Manager) adoptStagePoints(now int64, report *umbrav1.RestoreReport) error {
+	for _, setting := range listSettings(m.state, ledger.ListedVersionsPrefix) {
+		old := m.findListedTask(setting)
+		// A stage with a result collects that instead.
+		if old == nil || !ledger.IsBlocked(old) || ledger.GetResumePoint(old) != nil || ledger.GetFencedInstance(old).GetHasExited() {
+			continue
+		}
+		task := lifecycle.CopyTask(old)
+		transaction := m.committer.NewTransaction(now, task)
+		object := m.IncludeObject(transaction, task)
+		for _, version := range slices.Backward(decodeListedVersions(setting).Versions) {
+			isUsable := !hasOtherInputs(task, version) && m.awaitsCollectedInputs(version.Checkpoint) && m.state.MayFollowAsPoint(task, nil, version.Checkpoint)
+			if len(ledger.GetPoints(task)) == 0 && isUsable && m.keepPresentHolders(version) {
+				m.adoptPoint(now, task, object, version)
+			}
+		}
+		if len(ledger.GetPoints(task)) == 0 {
+			continue
+		}
+		m.syncPoints(task, object)
+		lifecycle.RewindProgress(now, task)
+		report.NewerCheckpoints = append(report.NewerCheckpoints, toTaskName(task))
+		if err := m.committer.Commit(transaction); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// awaitsCollectedInputs reports whether version precedes a producer, and a cell offers the stored result of each such producer.
+func (m *Manager) awaitsCollectedInputs(version *ledgerpb.Checkpoint) bool {
+	return m.state.PrecedesProducers(version) && !slices.ContainsFunc(version.Ancestry.ProducerResults, func(read *ledgerpb.ProducerResult) bool {
+		producer := m.state.Task(read.TaskId)
+		return producer != nil && (!ledger.NeedsObject(producer.Spec) || !ledger.GetFencedInstance(producer).GetHasExited())
+	})
+}

@@ -243,7 +243,7 @@ func (m *Manager) FinishRestore(now int64, command *ledgerpb.FinishRestoreComman
 	if err := m.adoptListedVersions(now, report); err != nil {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)
 	}
-	if err := cmp.Or(m.failUnboundTasks(now, report), m.clearResultRequests(now)); err != nil {
+	if err := cmp.Or(m.adoptStagePoints(now, report), m.failUnboundTasks(now, report), m.clearResultRequests(now)); err != nil {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)
 	}
 	for _, object := range m.state.Objects() {

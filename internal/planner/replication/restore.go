@@ -132,11 +132,17 @@ func describeRestoredFence(lost lostPeriod, old, restored *ledgerpb.Task) *ledge
 		return nil
 	}
 	fenced.TaskEpoch, fenced.IsRestoredDispatch = restored.Epoch, ledger.GetDispatch(old) != nil
-	if resumePoint := ledger.GetResumePoint(restored); fenced.IsRestoredDispatch || !ledger.NeedsObject(old.Spec) {
-		runTime := (ledger.ComputeTotalWork(restored) - resumePoint.GetWorkDone()) / restored.Spec.Power
-		fenced.WaitUntil = lost.end + ComputeResetWait(runTime, lifecycle.ComputeRestartExpiry(restored, resumePoint)-lost.end)
+	if fenced.IsRestoredDispatch || !ledger.NeedsObject(old.Spec) {
+		fenced.WaitUntil = ComputeRestoredWaitEnd(lost.end, restored)
 	}
 	return fenced
+}
+
+// ComputeRestoredWaitEnd returns FencedInstance.WaitUntil for an instance of task that the lost history may have run to its end.
+func ComputeRestoredWaitEnd(now int64, task *ledgerpb.Task) int64 {
+	resumePoint := ledger.GetResumePoint(task)
+	runTime := (ledger.ComputeTotalWork(task) - resumePoint.GetWorkDone()) / task.Spec.Power
+	return now + ComputeResetWait(runTime, lifecycle.ComputeRestartExpiry(task, resumePoint)-now)
 }
 
 // pauseExpiry makes transaction, the first of a restore, keep the backup's finished tasks. A cell may show that one was requeued before it expired.

@@ -50,7 +50,10 @@ func listMutations() []mutation {
 			{"agent/core/handoff.go", "offered: j.record}", "offered: j.record, isSaved: true}"}, {"agent/core/handoff.go", "\tc.saveClaim(j)\n", "\tj.wakeBy(c.now + 1)\n"},
 		}},
 		{name: "ancestry", edits: []edit{{"ledger/ancestry.go", "if ancestry == nil || !HasData", "if true || !HasData"}}},
-		{name: "stage-results", edits: []edit{{"ledger/ancestry.go", " && !s.ContradictsProducers(version) && !s.PrecedesProducers(version)", ""}}},
+		{name: "stage-results", edits: []edit{
+			{"ledger/ancestry.go", "version) && !s.PrecedesProducers(version)", "version)"},
+			{"ledger/ancestry.go", " && !s.ContradictsProducers(version) && (!s.PrecedesProducers(version) || task != nil && IsBlocked(task) && !IsStarted(task))", ""},
+		}},
 		{name: "restored-exit", edits: []edit{{"planner/replication/exits.go", "if !isClassifiable(result) {", "if true {"}}},
 		{name: "stage-producer-epoch", edits: []edit{
 			{"planner/gap_stages.go", "producer.TaskId == task.Id && producer.Epoch == task.Epoch", "producer.TaskId == task.Id"},
