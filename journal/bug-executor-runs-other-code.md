@@ -12,10 +12,10 @@
 **A fix that failed.** It compared the file's functions, defaults and literal constants with the module's. A second tester broke it both ways within an hour: it refused for good an unedited module that changes its own list,
 and missed five more forms of literals. Values cannot show whether a file was edited.
 
-**Fix.** A finder in `sys.meta_path` records each file's text just before an import or a reload reads it, and finds nothing itself. Tasks get that text, so an edit needs no refusal.
-A file that was imported earlier is recorded when `umbra` is imported, if it is older than the process or matches its cached bytecode. Otherwise it is refused until a reload.
+**Fix.** A finder in `sys.meta_path` records each file's text just before an import or a reload reads it, on the module's spec. A record by name and path was tried first, and outlived a module that was loaded again without an import. Tasks get that text, so an edit needs no refusal.
+A file that was imported earlier is recorded when `umbra` is imported, if it is older than the process, matches its cached bytecode, or is the code that a thread is running. Otherwise it is refused until a reload.
 The functions' code is compared only if the file has changed since, to recognize an update in place.
 
-**Cost.** Each import of a top-level module searches the path twice, and the text of each single-file module stays in memory.
+**Cost.** An import that fails searches the path twice, and the text of each single-file module stays in memory.
 
 **Tests.** `clients/python/tests/test_module_source.py`. `test_tasks_run_the_code_that_was_submitted` required a refusal of an edited file, and now requires the imported code's result.

@@ -2,6 +2,8 @@
 
 import importlib
 import importlib.machinery
+import importlib.util
+import runpy
 import sys
 import tempfile
 import unittest
@@ -84,6 +86,23 @@ class ModuleSourceTest(unittest.TestCase):
         self.path.write_text(edited := SOURCES["body"].replace("10", "99"))
         module.scale.__code__ = compile(edited, str(self.path), "exec").co_consts[0]
         self.assertEqual(read_module_source("edited").decode(), edited)
+
+    def test_file_that_is_loaded_again_without_an_import_has_its_new_text(self) -> None:
+        self.enterContext(mock.patch.object(sys, "dont_write_bytecode", False))
+        for source in ("FACTOR = 10", "FACTOR = 999"):
+            self.path.write_text(source)
+            spec = importlib.util.spec_from_file_location("edited", self.path)
+            assert spec and spec.loader
+            sys.modules["edited"] = importlib.util.module_from_spec(spec)
+            spec.loader.exec_module(sys.modules["edited"])
+            self.assertEqual(read_module_source("edited").decode(), source)
+
+    def test_script_that_is_run_again_has_its_new_text(self) -> None:
+        for factor in (10, 99):
+            self.path.write_text(source := f"FACTOR = {factor}\nsent = read(__name__)")
+            self.assertEqual(
+                runpy.run_path(str(self.path), {"read": read_module_source}, "edited")["sent"].decode(), source
+            )
 
     def test_variables_are_no_edit(self) -> None:
         self.import_source(STATEFUL_SOURCE).record(1)

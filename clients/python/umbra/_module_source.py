@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Any
 
 from umbra._source_check import has_same_functions
-from umbra._source_recorder import find_imported_source, is_own_file
+from umbra._source_recorder import find_imported_source, is_own_file, matches_bytecode
 
 
 class ModuleCollector(pickle.Pickler):
@@ -37,14 +37,16 @@ def read_module_source(name: str) -> bytes:
     module = sys.modules.get(name)
     if module is None or not is_own_file(name, file_name := getattr(module, "__file__", None)):
         return b""
-    imported = find_imported_source(name, module)
+    imported = find_imported_source(module)
     if imported is not None:
         path = Path(str(file_name))
         current = path.read_bytes() if path.exists() else imported
-        if current == imported or has_same_functions(module, imported):
+        if current == imported:
             return imported
-        # A notebook may update a module's functions without an import.
-        if has_same_functions(module, current):
+        if has_same_functions(module, imported):
+            if not matches_bytecode(module):  # Otherwise a loader has run the new text, perhaps in this module.
+                return imported
+        elif has_same_functions(module, current):  # A notebook may update functions without an import.
             return current
     raise RuntimeError(
         f"{file_name} has changed since it was imported, or may have; reload the module, or restart the program"

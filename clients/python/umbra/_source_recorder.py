@@ -6,15 +6,16 @@ import struct
 import sys
 import sysconfig
 import time
+import traceback
 from collections.abc import Sequence
-from importlib.machinery import PathFinder
+from importlib.machinery import ModuleSpec, PathFinder
 from pathlib import Path
 from types import ModuleType
 
 STANDARD_LIBRARY = Path(sysconfig.get_path("stdlib")).resolve()
 
-# By the module's name and file.
-imported_sources: dict[tuple[str, str], bytes] = {}
+# An attribute of the module's spec, which each import and reload replaces, or of a module without one.
+SOURCE_ATTRIBUTE = "__umbra_source__"
 
 
 def is_own_file(name: str, file_name: object) -> bool:
@@ -26,33 +27,50 @@ def is_own_file(name: str, file_name: object) -> bool:
 
 
 class SourceRecorder:
-    """A finder that finds nothing. Each import and reload consults it just before the file is read."""
+    """A finder that returns the specs of PathFinder, each with the text that its import is about to read."""
 
-    def find_spec(self, name: str, path: Sequence[str] | None, target: ModuleType | None = None) -> None:
-        if path is None and (spec := PathFinder.find_spec(name)) and is_own_file(name, spec.origin):
+    def find_spec(self, name: str, path: Sequence[str] | None, target: ModuleType | None = None) -> ModuleSpec | None:
+        spec = PathFinder.find_spec(name, path, target)
+        if spec and is_own_file(name, spec.origin):
             with contextlib.suppress(OSError):  # The import reports it.
-                imported_sources[name, str(spec.origin)] = Path(str(spec.origin)).read_bytes()
+                setattr(spec, SOURCE_ATTRIBUTE, Path(str(spec.origin)).read_bytes())
+        return spec
 
 
-def find_imported_source(name: str, module: ModuleType) -> bytes | None:
+def find_imported_source(module: ModuleType) -> bytes | None:
     """Return the text that module was imported from. If that went unrecorded, the file must provably be unchanged."""
-    key = name, str(module.__file__)
-    if key not in imported_sources:
-        path = Path(key[1])
-        source, status = path.read_bytes(), path.stat()
-        if PROCESS_START_TIME < status.st_mtime <= time.time() and not matches_bytecode(module, status):
+    attributes = vars(vars(module).get("__spec__") or module)
+    if SOURCE_ATTRIBUTE not in attributes:
+        path = Path(str(module.__file__))
+        source = path.read_bytes()
+        is_saved_since_start = PROCESS_START_TIME < path.stat().st_mtime <= time.time()
+        if is_saved_since_start and not matches_bytecode(module) and not is_executing(module, source):
             return None
-        imported_sources[key] = source
-    return imported_sources[key]
+        attributes[SOURCE_ATTRIBUTE] = source
+    return bytes(attributes[SOURCE_ATTRIBUTE])
 
 
-def matches_bytecode(module: ModuleType, status: os.stat_result) -> bool:
-    """Report whether the module's cached bytecode is of a file with status. Its header has the time and size."""
+def matches_bytecode(module: ModuleType) -> bool:
+    """Report whether the module's cached bytecode is of its present file. Its header has that file's time and size."""
     try:
         header = Path(vars(module).get("__cached__") or "").read_bytes()[:16]
+        status = Path(str(module.__file__)).stat()
     except OSError:
         return False
     return header[8:] == struct.pack("<II", int(status.st_mtime) % 2**32, status.st_size % 2**32)
+
+
+def is_executing(module: ModuleType, source: bytes) -> bool:
+    """Report whether a thread is running source as the top level of module, as one does for a script."""
+    codes = [
+        frame.f_code
+        for innermost in sys._current_frames().values()
+        for frame, _ in traceback.walk_stack(innermost)
+        if frame.f_globals is vars(module)
+    ]
+    with contextlib.suppress(SyntaxError):
+        return compile(source, module.__name__, "exec", dont_inherit=True) in codes
+    return False
 
 
 def get_process_start_time() -> float:
@@ -69,8 +87,9 @@ def start_recording() -> None:
     for name, module in list(sys.modules.items()):
         if type(module) is ModuleType and is_own_file(name, vars(module).get("__file__")):
             with contextlib.suppress(OSError):  # A call that needs the file reports it.
-                find_imported_source(name, module)
-    sys.meta_path.insert(0, SourceRecorder())
+                find_imported_source(module)
+    index = sys.meta_path.index(PathFinder) if PathFinder in sys.meta_path else len(sys.meta_path)
+    sys.meta_path.insert(index, SourceRecorder())
 
 
 PROCESS_START_TIME = get_process_start_time()
