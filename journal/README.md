@@ -836,6 +836,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A degraded cell took its finished results with it | [bug-evacuation-leaves-results](bug-evacuation-leaves-results.md) |
 | A job that continued on board lost its logs and its state at its deadline | [bug-claim-past-deadline-loses-logs](bug-claim-past-deadline-loses-logs.md) |
 | A restore chose the wrong run of a job whose disk was rolled back | [bug-restore-misjudges-claims](bug-restore-misjudges-claims.md) |
+| The result of a refused claim replaced an acknowledged one | [bug-refused-claim-replaces-result](bug-refused-claim-replaces-result.md) |
 | A restore missed the work of a disk that was rolled back after its inventory | [bug-restore-misses-rolled-back-work](bug-restore-misses-rolled-back-work.md) |
 | A restore discarded the point of a stage whose producer was collected | [bug-restore-discards-stage-point](bug-restore-discards-stage-point.md) |
 | A late registration rejected a task whose result the cell still had | [bug-late-registration-rejects-result](bug-late-registration-rejects-result.md) |

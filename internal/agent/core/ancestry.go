@@ -20,8 +20,8 @@ func (j *job) continueResumePoint(task *ledgerpb.Task) {
 	}
 }
 
-// newAncestry returns the ancestry of the execution that start, an OperationStart, has begun.
-func (c *Cell) newAncestry(start *Operation) *ledgerpb.Ancestry {
+// newAncestry returns the ancestry of the execution that start, an OperationStart, has begun for the job.
+func (c *Cell) newAncestry(j *job, start *Operation) *ledgerpb.Ancestry {
 	task, restored := start.Task, ledger.GetResumePoint(start.Task)
 	ancestry := &ledgerpb.Ancestry{}
 	if restored != task.Checkpoint && restored.Ancestry != nil {
@@ -34,7 +34,9 @@ func (c *Cell) newAncestry(start *Operation) *ledgerpb.Ancestry {
 			}
 		}
 	}
-	ancestry.ClaimingCell = c.config.Name // describeAncestry clears it outside a claim.
+	if ancestry.ClaimingCell = ""; j.claim != nil {
+		ancestry.ClaimingCell = c.config.Name // Only an adoption clears it, since the result of a refused claim can still be captured.
+	}
 	ancestry.Executions = append(slices.Clip(ancestry.Executions), &ledgerpb.Execution{Epoch: task.Epoch, BootId: c.config.BootID})
 	for _, id := range slices.Sorted(maps.Keys(start.ProducerResults)) {
 		ancestry.ProducerResults = append(slices.Clip(ancestry.ProducerResults), &ledgerpb.ProducerResult{TaskId: id, ResultTree: start.ProducerResults[id].GetResultTree()})
@@ -49,9 +51,7 @@ func (j *job) describeAncestry(sequence uint64) *ledgerpb.Ancestry {
 		return nil
 	}
 	ancestry := ledger.CopyMessage(j.ancestry)
-	if ancestry.Executions = slices.Clone(ancestry.Executions); j.claim == nil {
-		ancestry.ClaimingCell = ""
-	}
+	ancestry.Executions = slices.Clone(ancestry.Executions)
 	own := &ancestry.Executions[len(ancestry.Executions)-1]
 	*own = &ledgerpb.Execution{Epoch: (*own).Epoch, BootId: (*own).BootId, Sequence: sequence}
 	// The schedule may show the checkpoint of another execution of a granted epoch.

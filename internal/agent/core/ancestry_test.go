@@ -7,6 +7,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
+	"github.com/kobalt-orbital/umbra/internal/driver"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -62,5 +63,30 @@ func TestClaimedInstanceContinuesOnlyWhatItHasRestored(t *testing.T) {
 	expected := &pb.Ancestry{ClaimingCell: self, Executions: []*pb.Execution{{Epoch: 2, BootId: 7, Sequence: capture.Content.Sequence}}}
 	if capture.OutputCount != 0 || !proto.Equal(capture.Ancestry, expected) {
 		t.Errorf("capture has output_count=%d and the ancestry {%v}, expected 0 and {%v}", capture.OutputCount, capture.Ancestry, expected)
+	}
+}
+
+func TestResultNamesItsClaimUnlessThatWasAdopted(t *testing.T) {
+	for isAdopted, expected := range map[bool]string{true: "", false: self} {
+		_, task, schedule := startGrantedJob(t)
+		task.Spec.Exec, schedule.Tasks[0].Spec.Exec = &umbrav1.ExecJob{}, &umbrav1.ExecJob{}
+		h := newDisconnectedHarness(t, core.Config{BootID: 7, Schedule: schedule})
+		h.elapse(second)
+		h.complete(core.OperationSync, core.Result{})
+		h.complete(core.OperationStart, core.Result{})
+		h.cell.NotifyEnd(h.now, 1, 2)
+
+		if isAdopted {
+			task.Epoch, task.Dispatch = 2, nil
+			h.connect(task, newObject(1, nil))
+		} else {
+			h.connect(&pb.Cell{Reconciliation: pb.Reconciliation_RECONCILIATION_INVENTORY_DUE}, newObject(1, nil))
+		}
+		h.cell.NotifyExit(h.now, 1, 2, driver.Exit{})
+		h.cell.Advance(h.now)
+
+		if cell := h.findOperation(core.OperationCapture).Ancestry.GetClaimingCell(); cell != expected {
+			t.Errorf("adopted=%t: claiming_cell = %q, expected %q", isAdopted, cell, expected)
+		}
 	}
 }

@@ -199,6 +199,10 @@ func (c *Cell) completeClaimOperation(j *job, operation *Operation, result Resul
 
 // completeAdoption makes the job's instance an ordinary one, also on the disk.
 func (c *Cell) completeAdoption(j *job) {
+	if j.ancestry != nil {
+		j.ancestry = ledger.CopyMessage(j.ancestry)
+		j.ancestry.ClaimingCell = ""
+	}
 	c.endClaim(j)
 	c.saveJobRecord(j)
 }

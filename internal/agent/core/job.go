@@ -429,7 +429,7 @@ func (c *Cell) completeStart(j *job, operation *Operation, result Result) {
 	switch result.Status {
 	case StatusOK:
 		j.continueResumePoint(operation.Task)
-		j.ancestry = c.newAncestry(operation)
+		j.ancestry = c.newAncestry(j, operation)
 		c.runInstance(j, result.Content)
 		if j.exit != nil { // The job ended before its start was reported.
 			c.applyDriverExit(j, j.exit)
