@@ -118,7 +118,10 @@ func testBulkSubmit(t *testing.T) {
 	expectCommand(t, "task cancel", exitUsage)
 	expectCommand(t, "task cancel --label campaign=drop", 0, "drop-1 CANCELLED", "drop-2 CANCELLED")
 	expectCommand(t, "task wait drop-1 drop-2", exitTaskFailed, "2 of 2 tasks did not succeed")
-	expectCommand(t, "task wait drop-1 drop-2 keep --timeout 2s", exitUnavailable, "2 of 3 tasks finished")
+	require.WaitUntil(t, "a wait begins with the count of all finished tasks", func() bool {
+		result := executeCommand(t, "", strings.Fields("task wait drop-1 drop-2 keep --timeout 0.5s")...)
+		return strings.Contains(result.stderr, "2 of 3 tasks finished") && strings.Count(result.stderr, "tasks finished") == 1
+	})
 	expectCommand(t, "task get keep", 0, "State: RUNNING")
 	expectCommand(t, "task cancel keep", 0)
 }

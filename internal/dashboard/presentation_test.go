@@ -185,4 +185,11 @@ func TestPanelStatesOnlyWhatIsKnownOfATask(t *testing.T) {
 
 	page.overrides.Store("ExplainTask", `{"task": {"requestId": "cut", "state": "TASK_STATE_SUSPENDED", "phase": "TASK_PHASE_EXECUTING", "spec": {"powerWatts": 400}}}`)
 	page.expectPresence(page.openRoute("view=tasks&tenant=example&task=cut", "#details", "0 W of 400 W"), map[string]bool{"executing": false})
+
+	const reason = "no connected cell may run the task; the task is waitlisted, and is unlikely to run before its deadline"
+	page.overrides.Store("ListTasks", stubResponses["ListTasks"])
+	page.overrides.Store("ExplainTask", `{"task": `+runningTask+`, "outlook": {"window": {"start": "2100-01-01T13:00:00Z"}, "reason": {"message": "`+reason+`"}}}`)
+	page.perform(chromedp.EmulateViewport(1280, 800))
+	page.openRoute("view=backlog&tenant=example&task=job", "#lists", reason)
+	page.waitUntil("[...document.querySelectorAll('#lists .scroll, #lists td:last-child')].every((element) => element.scrollWidth <= element.clientWidth)")
 }
