@@ -766,6 +766,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A deferral said that its task fitted the budgets | [bug-deferral-has-false-reason](bug-deferral-has-false-reason.md) |
 | A job was slowed, or its reservation cut short, without a decision that said so | [bug-silent-slowdown](bug-silent-slowdown.md) |
 | A dead agent's late failure discarded what its successor had saved | [bug-late-failure-voids-claim](bug-late-failure-voids-claim.md) |
+| The time to prepare a job exceeded the energy quota | [bug-preparation-exceeds-energy-quota](bug-preparation-exceeds-energy-quota.md) |
+| A shortened job was suspended for windows that were promised after its start | [bug-shortened-job-waits-behind-windows](bug-shortened-job-waits-behind-windows.md) |
+| A tenant's habitual overruns took work from exact tenants | [bug-overruns-cost-exact-tenants](bug-overruns-cost-exact-tenants.md) |
+| Large tasks and unmeasured inputs stay open | [open-issues-resources](open-issues-resources.md) |
 | A lowered quota made the leader commit one deferral without end | [bug-quota-repeats-decision](bug-quota-repeats-decision.md) |
 | On a distant link, one refused entry blocked every publication | [bug-refused-entry-blocks-distant-adapter](bug-refused-entry-blocks-distant-adapter.md) |
 | A repeated ingest kept the damaged file | [bug-repeated-ingest-keeps-damage](bug-repeated-ingest-keeps-damage.md) |

@@ -42,7 +42,7 @@ On 19 slices of the [HPC2N and RICC logs](usage-profiles.md#goodput) with their 
 
 ## A shortened plan reserves nothing behind it
 
-`shortened-job-waits-behind-windows` stays open. Commit 2c7f1be4 closed it: such a job also reserved the free load from its predicted end to its deadline, as a stop reserve does. On the same 19 slices:
+`shortened-job-waits-behind-windows` stayed open until [a later fix](bug-shortened-job-waits-behind-windows.md). Commit 2c7f1be4 closed it: such a job also reserved the free load from its predicted end to its deadline, as a stop reserve does. On the same 19 slices:
 
 | Option | Mean goodput | The slice that lost most | Accepted tasks that finish | Reserved windows kept |
 | --- | --- | --- | --- | --- |

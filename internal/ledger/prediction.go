@@ -53,10 +53,19 @@ func EstimateLongRunTime(task *ledgerpb.Task) int64 {
 	return runTime
 }
 
+// IsExpectedToOverrun reports whether the tenant's earlier jobs show that the task declares too little. That must gain it nothing over other tenants.
+func IsExpectedToOverrun(task *ledgerpb.Task) bool {
+	return task.Spec.MayOverrun && GetExpectedDuration(task) > task.Spec.Duration+OverrunGrace
+}
+
 // GetTargetLead returns how long before its deadline the task's profile should end: early enough for its
 // consumers, and with the time by which its job may well outlast its plan. Its rank, its urgency and its postponement follow this.
 func GetTargetLead(task *ledgerpb.Task) int64 {
-	return task.Spec.Deadline - GetTargetFinish(task) + max(0, EstimateLongRunTime(task)-GetInitialDuration(task))
+	lead := task.Spec.Deadline - GetTargetFinish(task)
+	if IsExpectedToOverrun(task) {
+		return lead
+	}
+	return lead + max(0, EstimateLongRunTime(task)-GetInitialDuration(task))
 }
 
 // GetMeasuredEnergy returns the microjoules that the job has drawn. A synthetic job that has succeeded without a measurement drew what it was granted.

@@ -62,6 +62,9 @@ func (p *Planner) findBlockingCause(now int64, task *ledgerpb.Task, cell *cellEn
 	if p.fleet.isHeldFromTask(now, task, cell, false) {
 		return lifecycle.NewCause(umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_POWER, umbrav1.Resource_RESOURCE_POWER, spec.Power, 0)
 	}
+	if yieldsToShortenedJobs(now, task, cell, start) {
+		budget = p.addShortenedJobs(budget, cell)
+	}
 	// A predicted fall lowers the limits, and staging or throttling lengthens the occupation.
 	free = budget.MinimumFree(start, spec.Deadline).Min(findFreeBelowCeiling(budget, &demand))
 	if cause, isShort := lifecycle.ToCause(lifecycle.GetLoad(spec).Plus(footprint).FindShortfall(free.Minus(demand.Headroom))); isShort {

@@ -29,7 +29,7 @@ func extendWork(now int64, task *ledgerpb.Task) bool {
 		limit = min(limit, lifecycle.MinOverrunStep)
 	}
 	// An extension that the stop reserve covers would consume it, instead of renewing it.
-	extension := min(max(minExtension, runTime/2, getStopReserve(spec)+lifecycle.MinOverrunStep), spec.Deadline-now-lifecycle.ProfilePadding, limit)
+	extension := min(max(minExtension, runTime/2, lifecycle.GetStopReserve(spec)+lifecycle.MinOverrunStep), spec.Deadline-now-lifecycle.ProfilePadding, limit)
 	if extension <= 0 {
 		return false
 	}

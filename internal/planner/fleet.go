@@ -100,6 +100,8 @@ type cellEntry struct {
 	criticalPower int64
 	// borrowers is in ascending order of id.
 	borrowers []borrower
+	// shortenedIDs holds the jobs with a reservation for less than their declaration, by a prediction.
+	shortenedIDs ledger.IDSet
 	// unobservedRiseAt is the result of telemetry.FindUnobservedRise.
 	unobservedRiseAt int64
 	// nextLimitAt is when the limits next change, if it is in the future.
@@ -268,6 +270,7 @@ func (f *fleet) countTask(task *ledgerpb.Task, sign int64) {
 		return
 	}
 	f.countLoan(cell, task, sign)
+	cell.countShortenedJob(task, sign)
 	if sign < 0 {
 		cell.slowed.removeTask(task.Id)
 	} else if !ledger.HasJobExited(task) && !ledger.IsBorrowing(task) && !ledger.IsStopping(task) && isSlowed(task) {

@@ -188,7 +188,7 @@ func (p *Planner) listQuotaExpiries(transaction *ledgerpb.Transaction, owner *te
 // isSaveDue reports whether task, which may be nil, needs its present profile for a save, if it cannot have a lease beyond that.
 // A lower quota or share does not take that profile, unless another task then uses the quota.
 func isSaveDue(now int64, task *ledgerpb.Task) bool {
-	return ledger.IsStarted(task) && (hasSignalDue(now, task) || task.Lease == nil && getStopReserve(task.Spec) > 0)
+	return ledger.IsStarted(task) && (hasSignalDue(now, task) || task.Lease == nil && lifecycle.GetStopReserve(task.Spec) > 0)
 }
 
 // needsQuotaOfSave reports whether a lease of owner is saving its state, and the power quota lacks room for all leases beside an instance of task.

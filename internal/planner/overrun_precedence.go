@@ -11,6 +11,7 @@ import (
 
 // In a long backlog, a waiter takes any free load at once, so a job that needs more than it declared would never finish, and all of its work
 // would be lost. There an overrun has precedence over new work of its priority, though never over a reservation that exists.
+// An overrun that its tenant's history predicts precedes only that tenant's work.
 
 // maxOverrunFactor times its duration is the run time at which that precedence ends. It bounds what a short declaration gains.
 const maxOverrunFactor = 4
@@ -32,6 +33,9 @@ func (p *Planner) listFavoredOverruns(now int64, cell *cellEntry, priority umbra
 
 // yieldsToOverrun reports whether task may not have profile, a fit of demand on cell, because a favored overrun needs that load.
 func (p *Planner) yieldsToOverrun(now int64, task *ledgerpb.Task, cell *cellEntry, demand *timeline.Demand, profile []timeline.Grant) bool {
+	precedesTask := func(overrun *ledgerpb.Task) bool {
+		return overrun.Tenant == task.Tenant || !ledger.IsExpectedToOverrun(overrun)
+	}
 	return task.StartedAt == 0 && !ledger.HasAdvanceReservation(task) &&
-		len(p.listFavoredOverruns(now, cell, task.Spec.Priority)) > 0 && p.displacesLease(now, cell, demand, profile)
+		slices.ContainsFunc(p.listFavoredOverruns(now, cell, task.Spec.Priority), precedesTask) && p.displacesLease(now, cell, demand, profile)
 }

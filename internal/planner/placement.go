@@ -121,7 +121,7 @@ func (s *search) probeCell(cell *cellEntry) bool {
 	}
 	if cost < s.bestCost {
 		s.best, s.bestCost = cell, cost
-		if getStopReserve(spec) > 0 {
+		if lifecycle.GetStopReserve(spec) > 0 {
 			p.addStopReserve(s.now, s.task, cell, p.getBudget(s.now, s.task, cell), &demand, profile)
 		}
 		p.scratch.best, p.scratch.profile = p.scratch.profile, p.scratch.best
@@ -167,7 +167,7 @@ func (p *Planner) getBudget(now int64, task *ledgerpb.Task, cell *cellEntry) *ti
 // fitProfile is fitDemand, and adds the task's stop reserve.
 func (p *Planner) fitProfile(now int64, task *ledgerpb.Task, cell *cellEntry, demand *timeline.Demand) ([]timeline.Grant, bool) {
 	profile, found := p.fitDemand(now, task, cell, demand)
-	if found && getStopReserve(task.Spec) > 0 {
+	if found && lifecycle.GetStopReserve(task.Spec) > 0 {
 		p.addStopReserve(now, task, cell, p.getBudget(now, task, cell), demand, profile)
 	}
 	return profile, found
@@ -178,6 +178,11 @@ func (p *Planner) fitProfile(now int64, task *ledgerpb.Task, cell *cellEntry, de
 func (p *Planner) fitDemand(now int64, task *ledgerpb.Task, cell *cellEntry, demand *timeline.Demand) ([]timeline.Grant, bool) {
 	p.committer.AddCost(1)
 	profile, found := p.fitAroundDrains(cell, p.getBudget(now, task, cell), demand, p.scratch.profile)
+	if found && yieldsToShortenedJobs(now, task, cell, profile[0].Start) {
+		later := *demand
+		later.Start = profile[0].Start
+		profile, found = p.fitAroundDrains(cell, p.addShortenedJobs(p.getBudget(now, task, cell), cell), &later, profile)
+	}
 	p.scratch.profile = profile
 	if !found || demand.Footprint.Get(timeline.Slots) == 0 {
 		return profile, found
@@ -249,6 +254,7 @@ func (p *Planner) assignProfile(now int64, task *ledgerpb.Task, cell *cellEntry,
 	} else {
 		p.replicas.ReserveStorage(now, task, nil)
 	}
+	p.trimToEnergyQuota(task)
 }
 
 // startInstance issues an epoch to task, a new record with a reservation on cell.

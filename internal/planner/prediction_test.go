@@ -97,6 +97,7 @@ func TestJobThatOutlastsItsPredictionPrecedesALaterTask(t *testing.T) {
 	s.finishPrograms("earlier", 3)
 	s.submit("long", 1000, declaredTime, timeout, mayOverrun)
 	s.submit("window", 1500, trueTime, 10*hour, startingAt(s.now+trueTime*12/10))
+	s.expectDecision("window", deferred, "INSUFFICIENT_POWER")
 
 	s.advanceEndless("long", timeout)
 
@@ -104,7 +105,7 @@ func TestJobThatOutlastsItsPredictionPrecedesALaterTask(t *testing.T) {
 	if runTime := ledger.EstimateWorkDone(s.tasks["long"], s.now) / (1000 * watt); runTime < neededTime {
 		violation = fmt.Errorf("run time = %d ms at the deadline, expected at least %d", runTime, neededTime)
 	}
-	require.ExpectedFailure(t, "shortened-job-waits-behind-windows", violation)
+	require.NoError(t, violation)
 }
 
 func TestTenantWithoutAFeasibleDeclarationGetsTrials(t *testing.T) {

@@ -143,9 +143,10 @@ func toLoad(class *ledgerpb.CellClass, rating *ledgerpb.CellRating) timeline.Loa
 	return load
 }
 
-// IsWithinClassRating reports whether a cell of class is large enough for the job.
-func IsWithinClassRating(spec *ledgerpb.Spec, class *ledgerpb.CellClass) bool {
-	requirement := getMinRequirement(spec)
+// IsWithinClassRating reports whether a cell of class is large enough for the job at power.
+func IsWithinClassRating(spec *ledgerpb.Spec, power int64, class *ledgerpb.CellClass) bool {
+	demand := timeline.Demand{Load: lifecycle.GetLoad(spec)}
+	requirement := getMinRequirement(spec).GetFootprint().Plus(demand.ScaleLoad(power))
 	return slices.ContainsFunc(class.Ratings, func(rating *ledgerpb.CellRating) bool { return requirement.FitsIn(toLoad(class, rating)) })
 }
 

@@ -181,6 +181,6 @@ func TestCellClassListsTheRatingsThatNoOtherCellReaches(t *testing.T) {
 	class := s.planner.ListCellClasses()[0]
 
 	expectEqual(t, "rating count", len(class.Ratings), 2)
-	expectEqual(t, "64 bytes of memory fit", IsWithinClassRating(&pb.Spec{Power: 1, MinPower: 1, MemoryBytes: 64}, class), true)
-	expectEqual(t, "both maximums fit", IsWithinClassRating(&pb.Spec{Power: 1, MinPower: 1, MemoryBytes: 64, StateBytes: 40}, class), false)
+	expectEqual(t, "64 bytes of memory fit", IsWithinClassRating(&pb.Spec{Power: 1, MinPower: 1, MemoryBytes: 64}, 1, class), true)
+	expectEqual(t, "both maximums fit", IsWithinClassRating(&pb.Spec{Power: 1, MinPower: 1, MemoryBytes: 64, StateBytes: 40}, 1, class), false)
 }

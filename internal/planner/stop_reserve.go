@@ -12,14 +12,6 @@ import (
 // A job that may not be suspended must leave its cell once its overrun finds no free load, and it needs power to handle
 // its stop signal. An overrun shows only after the duration, so its profile ends with a stop reserve for that.
 
-// getStopReserve returns the milliseconds that the job's profile should last beyond its work.
-func getStopReserve(spec *ledgerpb.Spec) int64 {
-	if !ledger.HasStopReserve(spec) {
-		return 0
-	}
-	return ledger.OverrunGrace + spec.StopGracePeriod
-}
-
 // maxRequiredStopReserve bounds, in milliseconds, the part of a stop reserve that a new instance needs while it has slack.
 const maxRequiredStopReserve = 15_000
 
@@ -30,12 +22,12 @@ func computeRequiredStopReserve(task *ledgerpb.Task, cell *cellEntry, demand *ti
 		slices.ContainsFunc(cell.Timeline.Steps(demand.Start), func(step timeline.Step) bool { return step.Start < demand.End && !demand.Load.FitsIn(step.Limit) }) {
 		return 0
 	}
-	return min(getStopReserve(task.Spec), maxRequiredStopReserve, max(0, demand.End-demand.Start-demand.Work/task.Spec.Power)/2)
+	return min(lifecycle.GetStopReserve(task.Spec), maxRequiredStopReserve, max(0, demand.End-demand.Start-demand.Work/task.Spec.Power)/2)
 }
 
 // computeExpectedEnd returns when the task frees its reservation if its job exits after its duration: at the start of its stop reserve.
 func computeExpectedEnd(task *ledgerpb.Task) int64 {
-	end, reserve := lifecycle.GetReservationEnd(task), getStopReserve(task.Spec)
+	end, reserve := lifecycle.GetReservationEnd(task), lifecycle.GetStopReserve(task.Spec)
 	if reserve == 0 || len(task.Reservation) == 0 || ledger.IsOverrunning(task) {
 		return end
 	}
@@ -52,7 +44,7 @@ func computeExpectedEnd(task *ledgerpb.Task) int64 {
 func (p *Planner) addStopReserve(now int64, task *ledgerpb.Task, cell *cellEntry, budget *timeline.Timeline, demand *timeline.Demand, profile []timeline.Grant) {
 	last := &profile[len(profile)-1]
 	includedTime := max(0, min(maxRequiredStopReserve, (demand.Work-lifecycle.ComputeRemainingWork(now, task))/task.Spec.Power-lifecycle.GetPaddingTime(task)))
-	reserve := timeline.Grant{Start: last.End, End: min(last.End+getStopReserve(task.Spec)-includedTime, task.Spec.Deadline)}
+	reserve := timeline.Grant{Start: last.End, End: min(last.End+lifecycle.GetStopReserve(task.Spec)-includedTime, task.Spec.Deadline)}
 	if reserve.End <= reserve.Start {
 		return
 	}

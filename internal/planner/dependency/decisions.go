@@ -95,12 +95,7 @@ func (g *Graph) UnblockTask(task *ledgerpb.Task) {
 
 // findExcessFailure returns the first of failedIDs, which are distinct, that the task does not tolerate, or "".
 func findExcessFailure(task *ledgerpb.Task, failedIDs []string) string {
-	tolerance := task.Spec.Pipeline.Tolerance
-	maxCount := int(tolerance.GetMaxFailedCount())
-	if ledger.IsBlocked(task) && len(ledger.GetResumePoint(task).GetContent().GetStateTree()) > 0 {
-		// A restore has made a dependency run again, whose outputs the saved state has seen.
-		maxCount = len(tolerance.GetFailedRequestIds())
-	}
+	maxCount := getMaxFailedCount(task)
 	if len(failedIDs) > maxCount {
 		return failedIDs[maxCount]
 	}

@@ -60,6 +60,14 @@ func GetPaddingTime(task *ledgerpb.Task) int64 {
 	return ProfilePadding + int64(GetDataClass(spec))*dataPadding + stateBytes/restoreBytesPerMillisecond
 }
 
+// GetStopReserve returns the milliseconds that the job's profile should last beyond its work.
+func GetStopReserve(spec *ledgerpb.Spec) int64 {
+	if !ledger.HasStopReserve(spec) {
+		return 0
+	}
+	return ledger.OverrunGrace + spec.StopGracePeriod
+}
+
 // ComputeLatestStart returns the last time at which a task without a covering
 // reservation can be given one.
 func ComputeLatestStart(task *ledgerpb.Task) int64 {

@@ -32,15 +32,15 @@ func isSelected(class *ledgerpb.CellClass, spec *ledgerpb.Spec) bool {
 	return (len(spec.Platforms) == 0 || slices.Contains(spec.Platforms, class.Platform)) && ledger.MeetsRequirements(class, spec)
 }
 
-// compareCellSize reports whether the last probe of shard has shown a cell that spec may use and that is large enough, or only smaller ones.
+// compareCellSize reports whether the last probe of shard has shown a cell that spec may use and that is large enough at power, or only smaller ones.
 // Both are false for a shard without such a cell, and before its first probe.
-func (r *Router) compareCellSize(shard uint32, spec *ledgerpb.Spec) (isLargeEnough, isTooSmall bool) {
+func (r *Router) compareCellSize(shard uint32, spec *ledgerpb.Spec, power int64) (isLargeEnough, isTooSmall bool) {
 	if classes := r.shardHealth[shard].cellClasses.Load(); classes != nil {
 		for _, class := range *classes {
 			if !isSelected(class, spec) {
 				continue
 			}
-			if planner.IsWithinClassRating(spec, class) {
+			if planner.IsWithinClassRating(spec, power, class) {
 				return true, false
 			}
 			isTooSmall = true
@@ -51,26 +51,24 @@ func (r *Router) compareCellSize(shard uint32, spec *ledgerpb.Spec) (isLargeEnou
 
 // narrowToLargeShards returns those of shards that are large enough for spec at its lowest power, and then at the power that its deadline needs.
 func (r *Router) narrowToLargeShards(shards []uint32, spec *ledgerpb.Spec) []uint32 {
-	if shards = r.narrowBySize(shards, spec); len(shards) < 2 || spec.MinPower == spec.Power {
+	if shards = r.narrowBySize(shards, spec, spec.MinPower); len(shards) < 2 || spec.MinPower == spec.Power {
 		return shards
 	}
 	availableTime := spec.Deadline - max(spec.EarliestStart, r.shardHealth[shards[0]].ledgerTime.Load())
 	if availableTime < spec.Duration {
 		return shards
 	}
-	timely := ledger.CopyMessage(spec)
-	timely.MinPower = max(spec.MinPower, timeline.MulDiv(spec.Power, spec.Duration, max(1, availableTime)))
-	return r.narrowBySize(shards, timely)
+	return r.narrowBySize(shards, spec, max(spec.MinPower, timeline.MulDiv(spec.Power, spec.Duration, max(1, availableTime))))
 }
 
-// narrowBySize returns those of shards that are large enough for spec, if there are some and another is too small.
+// narrowBySize returns those of shards that are large enough for spec at power, if there are some and another is too small.
 // The result must not be modified.
-func (r *Router) narrowBySize(shards []uint32, spec *ledgerpb.Spec) []uint32 {
-	if len(shards) < 2 || !slices.ContainsFunc(shards, func(shard uint32) bool { _, isTooSmall := r.compareCellSize(shard, spec); return isTooSmall }) {
+func (r *Router) narrowBySize(shards []uint32, spec *ledgerpb.Spec, power int64) []uint32 {
+	if len(shards) < 2 || !slices.ContainsFunc(shards, func(shard uint32) bool { _, isTooSmall := r.compareCellSize(shard, spec, power); return isTooSmall }) {
 		return shards
 	}
 	return narrowShards(shards, slices.DeleteFunc(slices.Clone(shards), func(shard uint32) bool {
-		isLargeEnough, _ := r.compareCellSize(shard, spec)
+		isLargeEnough, _ := r.compareCellSize(shard, spec, power)
 		return !isLargeEnough
 	}))
 }
@@ -78,7 +76,7 @@ func (r *Router) narrowBySize(shards []uint32, spec *ledgerpb.Spec) []uint32 {
 // lacksLargeShard reports whether the shards that spec may use are several, and have shown only cells that are too small for it.
 func (r *Router) lacksLargeShard(current *directory.View, spec *ledgerpb.Spec) (hasSmallShard bool) {
 	for _, shard := range current.PopulatedShards {
-		isLargeEnough, isTooSmall := r.compareCellSize(shard, spec)
+		isLargeEnough, isTooSmall := r.compareCellSize(shard, spec, spec.MinPower)
 		if isLargeEnough {
 			return false
 		}

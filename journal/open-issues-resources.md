@@ -1,0 +1,20 @@
+# Large tasks and unmeasured inputs stay open
+
+## Large tasks starve
+
+Tasks of 900 W and more finish 0.31 of their work in `wave --false-power`, and 0.49 in `stampede`. Three ways to age them were built, and run on 64 cells with seeds 41 to 43.
+
+| A large task reserves a window | Its share and the goodput, with false power | In the stampede |
+| --- | --- | --- |
+| Once it is urgent (kept) | 0.310, 0.887 | 0.487, 0.914 |
+| At once, if it is standard | 0.318, 0.885 | 0.508, 0.909 |
+| At once, at any priority | 0.322, 0.884 | 0.492, 0.910 |
+| After half of its slack, and may then postpone others | 0.311, 0.888 | 0.485, 0.908 |
+
+No gain exceeds the variation between runs. So the time of the reservation is not what they lack. Presumably no cell has such a window before their deadlines, unless started work is dropped.
+`TestLargeTasksFinishAsOftenAsSmallOnesInOverload` is the expected failure.
+
+## A window lacks unpacked storage
+
+`window-lacks-unpacked-storage` was examined again, and nothing was built. Booking only a measured task would replace a window that is seldom lost by none at all: the task would meet the same full cell at its start.
+A window from 0.1.0 [cannot be repaired](bug-late-measurement-of-inputs.md) either way.
