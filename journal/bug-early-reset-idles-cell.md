@@ -17,5 +17,5 @@ since the ledger may have acknowledged that version. A cell that is silent for l
 
 **Tests.** `core.TestScheduleIsStoredAroundTheStartOfAPlannedGap` and `TestAgentThatRestartsBeforeItNoticesAGapResumesFromItsReportedVersion`.
 
-**Cost.** One synced write at a time on each cell, for 10 s before each gap. An image of a disk from those seconds now has a schedule, so a cell that is rolled back to it runs its jobs again instead of idling.
+**Cost.** One synced write at a time on each cell, for 10 s before each gap. Its load on a busy host was not measured. An image of a disk from those seconds now has a schedule, so a cell that is rolled back to it runs its jobs again instead of idling.
 That work is refused if the ledger has a later version, as `rollback-voids-result` describes, and the simulation reports it more often; see [the sweeps](sweeps-of-gaps.md).

@@ -17,6 +17,8 @@ A change of the agent's writes or of the schedule changes every run with a link 
 | Ground | 102010000 | 2,000 | None | |
 | Pipelines | 102010000 | 400 | None | |
 | Gaps | 102010000 | 2,000 | 102010729, 102010967, 102011522 | `rollback-voids-result` |
+| Gaps, with all fixes | 102020000 | 1,500 | None | |
+| Fleet, with all fixes | 102020000 | 1,000 | None | |
 | Restores | | | 9100125, 103000237, 103004059, 103005354, 103006537 | Each has a rollback in a gap, and the ledger continues the branch from before it |
 | | | | 103004739 | The ledger rightly took the rolled-back cell's claim, which had more work than the partner's failure. The checker excuses only the opposite choice |
 
@@ -35,4 +37,5 @@ The planner alone ran 150 sets of one to three pipelines on 2 to 6 cells. Each h
 | The same, with a long backlog of them | 150 | 147 |
 
 The last row is no fault of pipelines: a single task with the same urgency is rejected too, since in a long backlog a task for which the plan has no start postpones no running job, whatever its slack.
-The failures of the two rows above it were not traced.
+It is open as `urgent-task-waits-behind-slack`. Four failures of the two rows above were traced. In two, a wide level needed more rounds than "Needed by" allows for. In two, the latest start of the pipeline
+came before its first waiting task was urgent, so it was rejected without having tried to postpone a job. Both are open as `wide-pipeline-starts-too-late`. No fix of either name was tried.

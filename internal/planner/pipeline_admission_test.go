@@ -341,3 +341,24 @@ func TestStageThatSucceededBeforeItsConsumerCountsAsBegunWork(t *testing.T) {
 
 	require.NoError(t, s.checkStatus("mosaic", pb.Status_STATUS_SUCCEEDED))
 }
+
+func TestWidePipelinePostponesJobsWithSlackInTimeForAllOfItsRounds(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submitMany("other", 24, 200, 2*minute, 24*hour)
+	s.submitMany("tile", 8, 1000, 19*second, 130*second, dependingOn())
+	s.submit("mosaic", 1000, 13*second, 130*second, dependingOn(listRequestIDs("tile", 8)...))
+
+	s.advance(130 * second)
+
+	require.ExpectedFailure(t, "wide-pipeline-starts-too-late", s.checkStatus("mosaic", pb.Status_STATUS_SUCCEEDED))
+}
+
+func TestUrgentTaskPostponesAJobWithSlackInALongBacklog(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submitMany("other", 90, 200, 2*minute, 24*hour)
+	s.submit("urgent", 400, 30*second, 70*second)
+
+	s.advance(70 * second)
+
+	require.ExpectedFailure(t, "urgent-task-waits-behind-slack", s.checkStatus("urgent", pb.Status_STATUS_SUCCEEDED))
+}
