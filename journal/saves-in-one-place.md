@@ -40,12 +40,18 @@ The sweeps then found these:
 
 | Was | Is |
 | --- | --- |
-| Any urgent task on the budget, at the stop on the cell | The evictor that the eviction names must outrank the job, in a transaction that takes power or time from it. It or a reservation of that cell must be urgent. A covering profile ends the excuse. |
+| Any urgent task on the budget, at the stop on the cell | The evictor that the eviction names must outrank the job, in a transaction that takes power or time from it. It, or another higher rank with a reservation there, must be urgent. A covering profile ends the excuse. |
 | Urgent is 15 s of slack | The grace period and 8 s. 15 s remain for a moving task, and for one whose reservation ends that near its deadline. |
 | A fault or cut anywhere disables the rule | Only a cut of the job's cell, or a fault of that cell, of a receiver or of the servers |
 | Any loss within 12 s of the job's deadline is excused | Only if its remaining work leaves less than its grace period and 5 s |
 
-Three cases were wrong, and now pass. A job that is stopped because its remaining work no longer meets a more distant deadline loses nothing to a task. Nor does one with `forbid_suspension` that had reached its time limit before an update raised that.
-And the rule on power waits took the restart of an overrun for shorter than the work that it repeats (Save seed 92001936). Another tenant's task still counts as a possibly higher rank.
+Three checks were wrong, and are now wider in one case each:
+
+- A job that is stopped because its remaining work no longer meets a more distant deadline loses nothing to a task.
+- The rule on power waits took the restart of an overrun for shorter than the work that it repeats (Save seed 92001936).
+- The rule on rank [took a task's work for less than it had needed](bug-critical-task-loses-to-lower-rank.md).
+
+An independent review found three more excuses too wide, which are gone: any loss of a long job with under 2 s of slack, an urgent lower rank behind the evictor, and a job with `forbid_suspension` whose time limit is raised after it has timed out.
+Another tenant's task still counts as a possibly higher rank.
 
 ## Measured

@@ -62,6 +62,20 @@ func (f contentionFixture) stopJobBesideUrgentTask(priority umbrav1.Priority, ce
 	f.checkSaveTime(f.job)
 }
 
+// stopJobBesideUrgentBatchTask stops the job for a critical task with ample slack, beside the window of an urgent batch task.
+func (f contentionFixture) stopJobBesideUrgentBatchTask() {
+	f.addTask("beneficiary", "p0-c0", umbrav1.Priority_PRIORITY_CRITICAL, 60_000)
+	f.addTask("urgent", "p0-c0", umbrav1.Priority_PRIORITY_BATCH, 15_000).Reservation = []*ledgerpb.Segment{{End: 15_000}}
+	f.requestStop(2)
+	f.checkSaveTime(f.job)
+}
+
+// stopJobWithoutSlack stops the job for cause, with a minute of work left and 1 s of slack.
+func (f contentionFixture) stopJobWithoutSlack(cause ledgerpb.EvictionCause) {
+	f.job.task.Spec.Duration, f.job.task.Eviction = 65_000, &ledgerpb.Eviction{Cause: cause}
+	f.stopJobBeforeDeadline(62_000)
+}
+
 // stopJobDuringFault stops the job for no task, during a fault of the named cell. Its state has been sent to p0-c1.
 func (f contentionFixture) stopJobDuringFault(cellName string) {
 	f.histories[f.job.task.Id].receivers = []string{"p0-c1"}
@@ -370,6 +384,9 @@ func TestContentionCheckerFindsPlantedViolations(t *testing.T) {
 		"urgent window behind it":          {func(f contentionFixture) { f.stopJobBesideUrgentTask(critical, "p0-c0") }, ""},
 		"urgent window elsewhere":          {func(f contentionFixture) { f.stopJobBesideUrgentTask(critical, "p0-c1") }, "save time:"},
 		"lower rank beside urgency":        {func(f contentionFixture) { f.stopJobBesideUrgentTask(batch, "p0-c0") }, "save time:"},
+		"urgent lower rank behind it":      {contentionFixture.stopJobBesideUrgentBatchTask, "save time:"},
+		"long job expires":                 {func(f contentionFixture) { f.stopJobWithoutSlack(ledgerpb.EvictionCause_EVICTION_CAUSE_EXPIRY) }, ""},
+		"long job is preempted":            {func(f contentionFixture) { f.stopJobWithoutSlack(ledgerpb.EvictionCause_EVICTION_CAUSE_PREEMPTION) }, "save time:"},
 		"urgency that has passed":          {contentionFixture.stopJobAfterItsRecovery, "save time:"},
 		"fault of the job's cell":          {func(f contentionFixture) { f.stopJobDuringFault("p0-c0") }, ""},
 		"fault of a receiver":              {func(f contentionFixture) { f.stopJobDuringFault("p0-c1") }, ""},

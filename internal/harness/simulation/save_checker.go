@@ -21,19 +21,11 @@ func (c *contentionChecker) observeSave(history *taskHistory, old, task *ledgerp
 	isEnded := getStop(old) == nil && (getStop(task) != nil || task.Epoch != old.Epoch)
 	hasNewClaim := task.Eviction != nil && (old.Eviction == nil || task.Eviction.ReleaseAt < old.Eviction.ReleaseAt || task.Eviction.TakesFootprint && !old.Eviction.TakesFootprint)
 	switch {
-	case task.Spec.ForbidSuspension && task.Spec.Revision != old.Spec.Revision && c.hasTimedOut(old, history.instance):
-		history.shortenedEpochs[old.Epoch] = true // Its cell has halted it for good, although this update raises the limit.
 	case isEnded || hasNewClaim || task.Move != nil && (old.Move == nil || task.Move.DiscardsWork && !old.Move.DiscardsWork):
 		history.losingRecord, history.lostProfileAt = old, c.shard.cluster.Now()
 	case task.Epoch == old.Epoch && task.Eviction == nil && task.Move == nil && ledger.FindSegment(ledger.GetProfile(task), c.shard.time) != nil:
 		delete(history.shortenedEpochs, task.Epoch)
 	}
-}
-
-// hasTimedOut reports whether instance, which may be nil, has no power since it reached the deadline or the max_duration of task.
-func (c *contentionChecker) hasTimedOut(task *ledgerpb.Task, instance *job) bool {
-	spec := task.Spec
-	return instance != nil && instance.share == 0 && (spec.Deadline <= c.shard.time || !spec.MayOverrun && instance.runTime.Milliseconds() > spec.MaxDuration)
 }
 
 // judgeLoss notes whether the present transaction has an excuse for what it takes from the instance of history.
@@ -85,7 +77,9 @@ func (c *contentionChecker) checkSaveTime(stopped *job) {
 		return
 	}
 	remainingTime := max(rejectionMargin, task.Spec.Duration-stopped.runTime.Milliseconds())
-	if task.Spec.Deadline-c.shard.time < max(remainingTime+startMargin, min(maxSaveTime, remainingTime+task.Spec.StopGracePeriod+saveMargin)) {
+	availableTime := task.Spec.Deadline - c.shard.time
+	hasExpired := availableTime < remainingTime+startMargin && task.Eviction.GetCause() == ledgerpb.EvictionCause_EVICTION_CAUSE_EXPIRY
+	if hasExpired || availableTime < min(maxSaveTime, remainingTime+task.Spec.StopGracePeriod+saveMargin) {
 		cluster.counters["saves shortened by their deadline"]++
 		return
 	}
@@ -98,7 +92,7 @@ func (c *contentionChecker) checkSaveTime(stopped *job) {
 }
 
 // hasUrgentHigherRank reports whether a task that may outrank the job has taken its resources, and could not wait for its save.
-// An eviction that names its beneficiary is excused only by that task's rank. A later start of it would delay the other reservations of the cell, so each of those may be the urgent one.
+// An eviction that names its beneficiary also needs that task to outrank the job. A later start of it would delay the other reservations of the cell, so one of those may be the urgent one.
 func (c *contentionChecker) hasUrgentHigherRank(stopped *job) bool {
 	evictorID := c.histories[stopped.task.Id].evictorID
 	evictor := c.shard.liveTasks[evictorID]
@@ -107,7 +101,7 @@ func (c *contentionChecker) hasUrgentHigherRank(stopped *job) bool {
 		if other.Id == stopped.task.Id || !isPlaced || !c.sharesBudget(other, stopped.task) && other.Id != evictorID || !c.isUrgent(other, stopped) {
 			continue
 		}
-		if evictor == nil && c.mayOutrank(other, stopped) || evictor != nil && c.mayOutrank(evictor, stopped) {
+		if c.mayOutrank(other, stopped) && (evictor == nil || c.mayOutrank(evictor, stopped)) {
 			return true
 		}
 	}
