@@ -345,6 +345,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A window that awaited its memory stayed deferred too near its deadline | [bug-window-awaits-vacancy-too-long](bug-window-awaits-vacancy-too-long.md) |
 | Every move reserves its own grace period | [saves-in-one-place](saves-in-one-place.md) |
 | A stop reserve got a task rejected that fitted an idle cell | [bug-stop-reserve-rejects-fitting-task](bug-stop-reserve-rejects-fitting-task.md) |
+| A rebalancing discarded work just before the job would have had power | [bug-move-skips-power-wait](bug-move-skips-power-wait.md) |
+| A task with slack evicted an overrun unsaved | [bug-eviction-ignores-slack](bug-eviction-ignores-slack.md) |
 | A move kept a task accepted past its deadline | [bug-move-outlasts-deadline](bug-move-outlasts-deadline.md) |
 | The abort of a move at its deadline discarded a signalled job's save | [bug-deadline-abort-discards-save](bug-deadline-abort-discards-save.md) |
 | A maintenance began before the results of its jobs had left | [bug-maintenance-strands-results](bug-maintenance-strands-results.md) |

@@ -19,7 +19,7 @@ Other jobs are postponed or throttled, in their order or else by deadline, and f
 A move that would still discard work begins only after the wait of every dropped job, which rebalancings and drains had computed differently (`move-skips-power-wait`).
 
 It replaced four mechanisms: the resumption of a suspended job for an eviction, that of a suspended lease, the second transaction after a rebalancing, and the extension beyond an energy quota.
-**The planner still grew,** by about 250 lines without tests. The waits in the fits remain, because an instance that starts at once has its epoch before any repair can run.
+**The planner still grew,** by about 220 lines without tests. The waits in the fits remain, because an instance that starts at once has its epoch before any repair can run.
 
 The sweeps then found these:
 
@@ -55,3 +55,31 @@ An independent review found three more excuses too wide, which are gone: any los
 Another tenant's task still counts as a possibly higher rank.
 
 ## Measured
+
+The aim was 20,000 new seeds of each workload without a failure. **It was missed.** Each sweep begins at seed 101000000, except the first, which begins at 92000000.
+
+| Code | Workload | Seeds | Failed |
+| --- | --- | --- | --- |
+| 2806f916, with the former rule | Save | 3,000 | 12 |
+| The change of d9d2ed20, before the review of the rule | Save | 20,000 | 16. Save time: 101001395, 101001587, 101003884, 101003957, 101004348, 101009172, 101009443, 101009700, 101011569, 101011763, 101012298, 101012765, 101017958. Power wait: 101001745, 101011610. Restarts: 101012618 |
+| The same | Contention | 20,000 | 5. Save time: 101000177, 101002014, 101011215, 101016209. Restarts: 101012328 |
+| With the reviewed rule | Save | 4,000 | 6: 101000963, 101001218, 101001395, 101001587, 101001745, 101003884 |
+
+No transaction was refused. These are `contention-loses-save`; the classes come from traces of about half of them:
+
+| Class | Seeds |
+| --- | --- |
+| The job outlasts its reservation, and what follows cannot be postponed, or forbids suspension and has just started | 101009443, 101009700, 101012765 |
+| A quota keeps a suspended job from its grace period | 101001395 |
+| The evictor has slack, but fits no later | 101002014, 101003957, 101017958 |
+| The job's own deadline ends its grace period or its run, in two cases before an update extends it | 101001218, 101001745, 101011610 |
+| An overrun on short leases restarts once more than the rule allows | 101012618 |
+
+Left to try: let a shift also move a window earlier (`TestWindowsChangeTheirOrderForASave`), and let a window that forbids suspension await the exit of a job with a stop signal.
+
+Goodput in `umbra scenario evaluate --no-greedy`, on the same files from seeds 7401 to 7403. Their jobs are synthetic, so this shows the cost of the rules on relocations, moves and evictions, and not that of grace periods.
+
+| Scenario | 2806f916 | 669fc102 |
+| --- | --- | --- |
+| `wave` | 0.957, 0.955, 0.955 | 0.953, 0.956, 0.958 |
+| `stampede` | 0.950, 0.950, 0.942 | 0.949, 0.947, 0.945 |
