@@ -13,8 +13,10 @@
 and missed five more forms of literals. Values cannot show whether a file was edited.
 
 **Fix.** A finder in `sys.meta_path` records each file's text just before an import or a reload reads it, on the module's spec. A record by name and path was tried first, and outlived a module that was loaded again without an import. Tasks get that text, so an edit needs no refusal.
-A file that was imported earlier is recorded when `umbra` is imported, if it is older than the process, matches its cached bytecode, or is the code that a thread is running. Otherwise it is refused until a reload.
+A file that was imported earlier is recorded when `umbra` is imported, if it is older than the process, matches its cached bytecode and the functions of the module, or is the code that a thread is running. Otherwise it is refused until a reload.
 The functions' code is compared only if the file has changed since, to recognize an update in place.
+
+That can still miss a constant that is edited between an import and that of `umbra`, if another process imports the file in between too.
 
 **Cost.** An import that fails searches the path twice, and the text of each single-file module stays in memory.
 

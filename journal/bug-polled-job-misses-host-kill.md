@@ -20,3 +20,6 @@ A child that lives for less than a check, and whose parent ignores `SIGCHLD`, le
 
 **Tests.** `TestKillOfAPolledJobsChildIsAHostFault`, which replaces the expected failure. That moved only the command into a cgroup, whereas a host contains the supervisor too. It now also has three endings, and a neighbor that must survive.
 `TestKilledChildIsNoticedBeforeItIsReaped`.
+
+**A regression that stays.** An independent test ran a shell loop of short commands beside a service that the kernel killed again and again. The job restarted at 14 of 20 kills, and failed after 36. The fix is kept,
+since the old bug committed a wrong result. No way to name the victim was tried: `polled-job-takes-other-kill`.

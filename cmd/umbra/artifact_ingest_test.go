@@ -66,7 +66,7 @@ func TestIngestSurvivesAbsentServersAndAnAgentsCrash(t *testing.T) {
 	if len(entries) != 1 || string(require.Value(os.ReadFile(entries[0].GetContentPath()))) != "other" {
 		t.Errorf("spool = %v, expected the refused file", entries)
 	}
-	require.NoError(t, entries[0].Remove())
+	require.NoError(t, os.RemoveAll(string(entries[0])))
 
 	// The agent of this entry has missed the last response of its ingest.
 	expectCommand(t, "artifact delete scene", 0)
@@ -106,7 +106,7 @@ func TestDrainAndRetirementWaitForAStagedFile(t *testing.T) {
 	expectCommand(t, "tenant set-quota "+developmentTenant+" --storage 1kB", 0)
 
 	ingestRefusedFile("first")
-	require.NoError(t, require.Value(spool.ListEntries(agent.DataDirectory, "p1-c1"))[0].Remove())
+	require.NoError(t, os.RemoveAll(string(require.Value(spool.ListEntries(agent.DataDirectory, "p1-c1"))[0])))
 	expectCommand(t, "cell drain p1-c1 --wait", 0, "is drained")
 	ingestRefusedFile("second")
 

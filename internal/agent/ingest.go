@@ -76,11 +76,14 @@ func (c *cell) attemptIngest(entry spool.Entry, slots chan struct{}) {
 		return
 	}
 	slots <- struct{}{}
-	err := c.ingestEntry(c.agent.ctx, entry)
+	request, err := entry.ReadRequest()
+	if err == nil {
+		err = c.ingestEntry(c.agent.ctx, entry, request)
+	}
 	<-slots
 	switch status.Code(err) {
 	case codes.OK:
-		err = entry.Remove()
+		err = entry.Remove(request.IngestID)
 	case codes.InvalidArgument, codes.AlreadyExists, codes.FailedPrecondition, codes.Unauthenticated, codes.PermissionDenied:
 		c.agent.Logger.Error("an ingested file was refused, and stays in the spool", "path", entry.GetContentPath(), "error", err)
 		err = entry.RecordRefusal(errors.New(status.Convert(err).Message()))
@@ -92,11 +95,7 @@ func (c *cell) attemptIngest(entry spool.Entry, slots chan struct{}) {
 }
 
 // ingestEntry returns nil once the artifact of entry has its copies.
-func (c *cell) ingestEntry(ctx context.Context, entry spool.Entry) error {
-	request, err := entry.ReadRequest()
-	if err != nil {
-		return err
-	}
+func (c *cell) ingestEntry(ctx context.Context, entry spool.Entry, request *spool.Request) error {
 	s, err := c.getDialedSession()
 	if err != nil {
 		return err

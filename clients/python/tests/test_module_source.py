@@ -3,6 +3,8 @@
 import importlib
 import importlib.machinery
 import importlib.util
+import os
+import py_compile
 import runpy
 import sys
 import tempfile
@@ -103,6 +105,14 @@ class ModuleSourceTest(unittest.TestCase):
             self.assertEqual(
                 runpy.run_path(str(self.path), {"read": read_module_source}, "edited")["sent"].decode(), source
             )
+
+    def test_replacement_with_an_old_time_and_its_own_bytecode_is_refused(self) -> None:
+        with mock.patch.object(sys, "meta_path", [importlib.machinery.PathFinder]):
+            self.import_source(SOURCES["body"])
+        self.path.write_text(SOURCES["body"].replace("10", "99"))
+        os.utime(self.path, (1e9, 1e9))
+        py_compile.compile(str(self.path))
+        self.assertRaises(RuntimeError, read_module_source, "edited")
 
     def test_variables_are_no_edit(self) -> None:
         self.import_source(STATEFUL_SOURCE).record(1)

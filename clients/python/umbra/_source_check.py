@@ -9,7 +9,10 @@ from types import CodeType, FunctionType, ModuleType
 
 def has_same_functions(module: ModuleType, source: bytes) -> bool:
     """Report whether source defines no function of module differently than this process has it."""
-    compiled = list(list_nested_code(compile(source, module.__name__, "exec", dont_inherit=True)))
+    try:
+        compiled = list(list_nested_code(compile(source, module.__name__, "exec", dont_inherit=True)))
+    except SyntaxError:
+        return False
     return all(function.__code__ in compiled for function in list_functions(module))
 
 

@@ -12,6 +12,8 @@ from importlib.machinery import ModuleSpec, PathFinder
 from pathlib import Path
 from types import ModuleType
 
+from umbra._source_check import has_same_functions
+
 STANDARD_LIBRARY = Path(sysconfig.get_path("stdlib")).resolve()
 
 # An attribute of the module's spec, which each import and reload replaces, or of a module without one.
@@ -43,8 +45,11 @@ def find_imported_source(module: ModuleType) -> bytes | None:
     if SOURCE_ATTRIBUTE not in attributes:
         path = Path(str(module.__file__))
         source = path.read_bytes()
-        is_saved_since_start = PROCESS_START_TIME < path.stat().st_mtime <= time.time()
-        if is_saved_since_start and not matches_bytecode(module) and not is_executing(module, source):
+        status = path.stat()  # A rename or a copy can keep the modification time.
+        is_saved_since_start = PROCESS_START_TIME < max(status.st_mtime, status.st_ctime) <= time.time()
+        if is_saved_since_start and not (
+            is_executing(module, source) or (matches_bytecode(module) and has_same_functions(module, source))
+        ):
             return None
         attributes[SOURCE_ATTRIBUTE] = source
     return bytes(attributes[SOURCE_ATTRIBUTE])

@@ -1,7 +1,7 @@
 // Package spool holds the files that a payload has given to a cell, until the ledger has them as artifacts.
 //
 // The spool is the directory cells/CELL/ingest in an agent's data directory. An entry is a directory in it, with the files
-// content and request.json. It gets its name only once both are durable, so the payload and the agent need no lock, and neither
+// content and request.json. It gets its name only once both are durable, so neither the payload nor the agent
 // needs the other to be running. The agent removes an entry when its artifact is complete, and at no other time.
 package spool
 
@@ -18,6 +18,8 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/kobalt-orbital/umbra/internal/base/durable"
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
@@ -103,11 +105,28 @@ func Add(dataDirectory, cell string, request *Request, content io.Reader) (Entry
 	}
 	key := sha256.Sum256(fmt.Appendf(nil, "%q %q %s", request.Tenant, request.Name, request.SHA256))
 	path := filepath.Join(directory, hex.EncodeToString(key[:16]))
+	lock, err := lockDirectory(directory)
+	if err != nil {
+		return "", err
+	}
+	defer lock.Close()
 	if err = os.Rename(partial, path); errors.Is(err, os.ErrExist) {
 		err = errors.Join(os.Rename(filepath.Join(partial, contentFileName), filepath.Join(path, contentFileName)),
 			os.Rename(filepath.Join(partial, requestFileName), filepath.Join(path, requestFileName)), os.RemoveAll(filepath.Join(path, refusalFileName)), durable.SyncDirectory(path))
 	}
 	return Entry(path), errors.Join(err, durable.SyncDirectory(directory))
+}
+
+// lockDirectory excludes other changes of a spool's entries until the result is closed.
+func lockDirectory(directory string) (io.Closer, error) {
+	file, err := os.Open(directory)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX); err != nil {
+		return nil, errors.Join(fmt.Errorf("lock %s: %w", directory, err), file.Close())
+	}
+	return file, nil
 }
 
 func writeContent(path string, request *Request, content io.Reader) error {
@@ -177,8 +196,16 @@ func (e Entry) Wait(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// Remove deletes the entry.
-func (e Entry) Remove() error {
+// Remove deletes the entry, unless an Add has replaced its request with ingestID by a later one.
+func (e Entry) Remove(ingestID string) error {
+	lock, err := lockDirectory(filepath.Dir(string(e)))
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if request, err := e.ReadRequest(); err != nil || request.IngestID != ingestID {
+		return err
+	}
 	removed := filepath.Join(filepath.Dir(string(e)), partialPrefix+filepath.Base(string(e)))
 	return errors.Join(os.RemoveAll(removed), os.Rename(string(e), removed), os.RemoveAll(removed))
 }

@@ -158,3 +158,27 @@ hold()`, path), 16<<20, 16<<20)
 		})
 	}
 }
+
+func TestKillOfAnotherProcessSparesAPolledJobWhoseChildHasExited(t *testing.T) {
+	t.Parallel()
+	p := startProgram(t, `
+print("ready")
+while not os.path.exists("proceed"): time.sleep(0.01)
+if os.fork() == 0: os._exit(0)
+os.wait()
+print("reaped")
+hold()`, 64<<20, 1<<20)
+	require.WaitUntil(t, "the program is ready", func() bool { return strings.Contains(p.readOutput(), "ready") })
+	tree, detector := &processTree{initID: p.initID}, &hostKillDetector{}
+	detector.checkKills(tree)
+	require.NoError(t, os.WriteFile(filepath.Join(p.directory, "proceed"), nil, 0o644))
+	require.WaitUntil(t, "the child has exited", func() bool { return strings.Contains(p.readOutput(), "reaped") })
+
+	detector.killCount-- // As after the kill of a process outside the job.
+
+	var violation error
+	if exit := detector.checkKills(tree); exit != nil {
+		violation = fmt.Errorf("exit = %+v, expected the job to go on", exit)
+	}
+	require.ExpectedFailure(t, "polled-job-takes-other-kill", violation)
+}
