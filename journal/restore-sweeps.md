@@ -47,3 +47,18 @@ At ab2970b5, 1,200 pipeline seeds from 103000000 passed, and 4 of 1,200 restore 
 | | Knew the lost instances only until the finish | Knows them afterwards too, since a task can now collect one then |
 
 `TestCheckerAllowsTheLossOfACheckpointOnlyIfRollbacksHaveErasedIt` shows that the third still fails if an agent has deleted the copy.
+
+## With the rules for rolled-back disks
+
+The aim is still missed. Of 8,000 restore seeds from 103000000, 21 failed at 09a6f3e1. Of 15,000 new ones from 104000000, 32 failed, in five runs of 3,000 between which the last fixes were made.
+400 seeds each of the contention, fleet, gap and pipeline workloads, from 104100000, passed.
+
+| Seeds | Cause |
+| --- | --- |
+| 104001749, 104002448, 104002537, 104003273, 104003415, 104005636, 104005688, 104006507, 104006721, 104007293, 104009134, 104009486, 104009682, 104010474, 104011758, 104011937, 104012928, 104013179, 104013863, 104014093 | A failure from before the restore prevails over the success of a second run: [the limit](bug-restore-misjudges-claims.md#no-fix-exists-for-a-failure-from-before-the-restore) `restore-discards-unreplicated-work`. Classified by the times of the exits |
+| 104003316, 104003775 | [An acknowledged result was replaced](bug-refused-claim-replaces-result.md). Fixed |
+| 104001445 | [A point after the finish](bug-restore-misses-rolled-back-work.md). Fixed |
+| 104006634 | The rule on points did not know the lost instance that a fence had named. It does now |
+| 104000133 | No inventory had the dispatch: `rollback-voids-result` |
+| 104002300, 104004095, 104007981, 104009943, 104014536 | A point is lost in a gap, in a task that the restore has not fenced. Only the first was traced, to overlapping rollbacks. Seeds 103000237, 103004059, 103004739 and 103005354 lost one after a rollback at 09a6f3e1 |
+| 104012725, 104012793 | The end of a stage's job is reported after its agent's successor has registered, and a rollback has erased the result. The rule on ended jobs ascribes that report to the successor, and fails wrongly. Not fixed |

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -43,14 +44,30 @@ func (l *ledgerChecker) checkPoints(old, task *ledgerpb.Task) {
 }
 
 // listEpochsOfLastInstance returns the epoch of the task's last instance that has run its job, and those that were granted to it.
-func (l *ledgerChecker) listEpochsOfLastInstance(id uint64) (epochs []uint64) {
+// After a restore that may be a later instance of the lost history, which a fence has named.
+func (l *ledgerChecker) listEpochsOfLastInstance(id uint64) []uint64 {
+	var last *ledgerpb.Task
 	if revisions := l.listLastInstance(id); len(revisions) > 0 {
-		epochs = []uint64{revisions[0].Epoch}
-		if resetEpoch := revisions[0].Dispatch.GetResetEpoch(); resetEpoch != 0 {
-			epochs = append(epochs, resetEpoch, resetEpoch+1)
+		last = revisions[0]
+	}
+	for _, lost := range l.lostRevisions[id] {
+		isFenced := slices.ContainsFunc(listEpochs(lost), func(epoch uint64) bool { return l.lostFences[versionKey{id: id, epoch: epoch}] != "" })
+		if ledger.IsStarted(lost) && lost.Epoch >= last.GetEpoch() && isFenced {
+			last = lost
 		}
 	}
-	return epochs
+	if last == nil {
+		return nil
+	}
+	return listEpochs(last)
+}
+
+// listEpochs returns the epoch of task, and those that its dispatch grants.
+func listEpochs(task *ledgerpb.Task) []uint64 {
+	if resetEpoch := task.Dispatch.GetResetEpoch(); resetEpoch != 0 {
+		return []uint64{task.Epoch, resetEpoch, resetEpoch + 1}
+	}
+	return []uint64{task.Epoch}
 }
 
 // descendsFrom reports whether the outputs in content include those in ancestor. Either may be nil.
