@@ -6,13 +6,12 @@
 
 **Cause.** Admission compared only a task's work with the free quota. Its reservation also has time to restore its state, to stage its inputs and to handle its stop signal.
 
-**Fix.** A task waits for the energy of its restoration and its stop signal too, on one shard and between shards. Its first reservation is then trimmed to that and what is free besides.
-The trimming takes only the staging time of a window, which depends on the cell, or the preparation of a job whose work nearly equals the total. Such a job is extended when it reports its delay.
+**Attempt.** A task waited for the energy of its restoration and its stop signal too, up to the total. Its first reservation was then trimmed to that and what was free besides.
+The tests passed, and an independent tester showed two regressions on real processes:
 
-**Not chosen.** Rejecting a task whose work fits the total, but not with its preparation, would stop tasks that run today.
+- A long stop reserve made a task ask for the whole quota. One that fitted was rejected, or, if critical, suspended all of its tenant's other jobs.
+- The trimming freed a window's staging time. Another tenant reserved it, the start took it back, and that tenant's task was rejected.
 
-**What is left.** A later profile of a job that forbids suspension still gets its grace period beyond the quota, since its unsaved work comes first.
+Both are worse than the bug, so the attempt was undone, and **the issue stays open**. A next attempt should trim nothing, charge only the required part of a stop reserve, and compare staging time with the free quota cell by cell.
 
-**Test.** `TestTimeToPrepareAJobStaysWithinTheEnergyQuota` and `TestTaskWaitsForTheEnergyToPrepareItsJob`.
-
-**Cost.** Fewer tasks with large states run at once under an energy quota. A trimmed job may find the time behind its reservation booked.
+**Test.** `TestTimeToPrepareAJobStaysWithinTheEnergyQuota` is expected to fail.

@@ -12,7 +12,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/planner/quota"
-	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
 // This file connects the planner to package quota: it checks requests against a shard's share, and runs the commands that change it.
@@ -50,24 +49,6 @@ func (p *Planner) limitPadding(task *ledgerpb.Task, padding int64) int64 {
 	}
 	free := account.GetFree(task.Spec.Priority).Plus(ledger.GetReservedQuota(p.state.Task(task.Id))).ExcessOver(ledger.GetQuotaDemand(task))
 	return min(padding, ledger.ToMicrojoules(free[ledger.QuotaWork])/task.Spec.Power)
-}
-
-// trimToEnergyQuota shortens the first reservation of task, a new record, to the energy for which it has waited and what is free besides.
-// That takes only time to stage its inputs, or to prepare a job whose work nearly equals the total. The job is extended if it needs it.
-func (p *Planner) trimToEnergyQuota(task *ledgerpb.Task) {
-	account := &p.getTenant(task.Tenant).quota
-	if account.Total[ledger.QuotaWork] == ledger.UnlimitedQuota {
-		return
-	}
-	pending := &ledgerpb.Task{Spec: task.Spec, WorkDone: task.WorkDone, ExtraWork: task.ExtraWork, EstimatedDuration: task.EstimatedDuration, Checkpoint: task.Checkpoint, Recovery: task.Recovery}
-	allowed := max(account.GetDemand(pending)[ledger.QuotaWork], account.GetFree(task.Spec.Priority).Plus(ledger.GetReservedQuota(p.state.Task(task.Id)))[ledger.QuotaWork])
-	for excess := 1000 * (ledger.GetReservedQuota(task)[ledger.QuotaWork] - allowed); excess > 0; {
-		last := task.Reservation[len(task.Reservation)-1]
-		trimmedTime := min(timeline.DivideUp(excess, last.Power), last.End-last.Start)
-		if last.End, excess = last.End-trimmedTime, excess-trimmedTime*last.Power; last.End == last.Start {
-			task.Reservation = task.Reservation[:len(task.Reservation)-1]
-		}
-	}
 }
 
 // checkLiveTasks returns the refusal of one more live task of owner, or nil.

@@ -87,19 +87,5 @@ func TestTimeToPrepareAJobStaysWithinTheEnergyQuota(t *testing.T) {
 	if held := s.getHeldQuota().ReservedWork; held > quotaWork {
 		violation = fmt.Errorf("the tenant holds work=%d, expected at most %d", held, quotaWork)
 	}
-	require.NoError(t, violation)
-}
-
-func TestTaskWaitsForTheEnergyToPrepareItsJob(t *testing.T) {
-	s := newTestShard(t, 3, 1)
-	s.setQuota(&pb.Quota{Tenant: "default", ReservedWork: 1000 * watt * 20 * second})
-	s.submit("holder", 1000, 15*second, hour)
-
-	s.submit("job", 1000, second, hour, func(spec *pb.Spec) { spec.StateBytes = 1 << 30 })
-
-	s.expectDecision("job", deferred, "QUOTA_EXCEEDED")
-	s.advance(15*second + 500)
-	s.expectStatus("job", pb.Status_STATUS_STARTED)
-	reservation := s.tasks["job"].Reservation[0]
-	expectEqual(t, "the reservation covers the preparation", reservation.End-reservation.Start > 11*second, true)
+	require.ExpectedFailure(t, "preparation-exceeds-energy-quota", violation)
 }

@@ -254,7 +254,6 @@ func (p *Planner) assignProfile(now int64, task *ledgerpb.Task, cell *cellEntry,
 	} else {
 		p.replicas.ReserveStorage(now, task, nil)
 	}
-	p.trimToEnergyQuota(task)
 }
 
 // startInstance issues an epoch to task, a new record with a reservation on cell.

@@ -147,7 +147,7 @@ func (p *Planner) planQuotaPreemption(now int64, task *ledgerpb.Task, owner *ten
 	if owner.quotaHolders == nil || task.Spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL || !p.mayTakeQuota(now, task, owner) {
 		return quotaYield{}
 	}
-	excess := quota.ComputeExcess(owner.quota.GetDemand(task), owner.quota.GetFree(getQuotaPriority(task)))
+	excess := quota.ComputeExcess(ledger.GetQuotaDemand(task), owner.quota.GetFree(getQuotaPriority(task)))
 	holders, isCovered := p.selectQuotaVictims(owner, excess, func(holder quotaHolder) bool { return !owner.lesseeIDs.Contains(holder.id) })
 	if !isCovered {
 		return quotaYield{}
