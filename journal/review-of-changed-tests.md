@@ -160,3 +160,15 @@ A tester who had written none of them compared the checks with 55d6251e, and fou
 
 Twelve seeds that were expected failures gave way to directed tests, and all twelve pass at 8e4c3c0e. The checks on work that a restore loses, on the grant of a collection and on reconciliations are stricter.
 Nobody has reviewed the moved coverage requirement for stages behind their producers, the buffered pipes of the transfer queue's tests, or the new aging in `TestSubmissionsShareTheLoopOnlyAtTheStartOfACut`.
+
+## The checks of restores, after 2806f916
+
+A reviewer who wrote none of them read the changes of 79ca9d58, 9c7a41de and b671069c to the simulation's checkers.
+
+| Check | What it now allows | Verdict |
+| --- | --- | --- |
+| `findSurvivingCheckpoint` | The loss of an acknowledged version, if rollbacks have erased every copy that the ledger counted. | The old rule was wrong, since no restore can return that version. The last one that a disk has is still required. |
+| `hasReadVoidResult` | The loss of a stage's work, if its cell really started it behind a producer that ended without success. | Right: that work must be discarded. |
+| `checkPipeline` | A tolerated failure that only the lost history has. | Right, as documented. No run has confirmed this row or the previous one. |
+| `checkAdoption` | A blocked stage's point is checked when the stage starts from it. | As strict for every use of the point. |
+| `recordLostFence`, `listEpochsOfLastInstance` | A result or a point of the lost history's last instance, also after `finish`. | Looser than in the table above, for an intended change. The cell and the epoch must still be ones that the lost history issued. |
