@@ -147,7 +147,7 @@ The same tester read these changes of other authors.
 | A restart is judged only by a disk that was not rolled back since its process began (3330bfea) | Approved by reading. The rule is still stricter than that of 0.3.0. The exemption has no planted case of its own. |
 | A job may lose only its stop reserve to a renewed window (d28040be) | Approved. A planted violation loses 1 ms of work. |
 | A restated eviction must keep the job's power only until its release (937142c9) | Approved by reading, since the job must leave then. It has no planted case. |
-| The [rule on saves](saves-in-one-place.md#the-rule-in-the-simulation) judges the named evictor (64e2692e) | Stricter in four ways, and wider in five. Three of those were narrowed or removed, and two have planted violations. The corrections of the rules on rank and on power waits stay; seed 9517721 also passes without the latter. |
+| The [rule on saves](saves-in-one-place.md#the-rule-in-the-simulation) judges the named evictor (64e2692e) | Stricter in four ways, and wider in five. All five are undone: a long job's expiry, an urgent lower rank behind the evictor, a raised time limit, and the corrections of the rules on rank and on power waits. The first two have planted violations. Seed 9517721 passes under the former rule, and 91000005 is an expected failure again. |
 | A frozen job is fenced after its save time, and not after one failed save (64e2692e); a window that awaits its predecessor lasts 3 s (669fc102) | Both tests follow a change of the planner. |
 
 The tester loosened one check itself, which the lead approved. The audit's `device_use` ended a use at the cell's event of the exit, which follows the storing of the result, in one run by 1.8 s.

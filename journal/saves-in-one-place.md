@@ -45,13 +45,8 @@ The sweeps then found these:
 | A fault or cut anywhere disables the rule | Only a cut of the job's cell, or a fault of that cell, of a receiver or of the servers |
 | Any loss within 12 s of the job's deadline is excused | Only if its remaining work leaves less than its grace period and 5 s |
 
-Three checks were wrong, and are now wider in one case each:
-
-- A job that is stopped because its remaining work no longer meets a more distant deadline loses nothing to a task.
-- The rule on power waits took the restart of an overrun for shorter than the work that it repeats (Save seed 92001936).
-- The rule on rank [took a task's work for less than it had needed](bug-critical-task-loses-to-lower-rank.md).
-
-An independent review found three more excuses too wide, which are gone: any loss of a long job with under 2 s of slack, an urgent lower rank behind the evictor, and a job with `forbid_suspension` whose time limit is raised after it has timed out.
+An [independent review](review-of-loosened-checks.md) found five excuses of the first form wider than before, and all five are undone. So a few seeds fail although the planner is probably right:
+the expiry of a long job (Save seed 92002806), an overrun whose restart is longer than the rule on power waits assumes (92001936), and [a requeued task](bug-critical-task-loses-to-lower-rank.md).
 Another tenant's task still counts as a possibly higher rank.
 
 ## Measured
@@ -63,9 +58,9 @@ The aim was 20,000 new seeds of each workload without a failure. **It was missed
 | 2806f916, with the former rule | Save | 3,000 | 12 |
 | The change of d9d2ed20, before the review of the rule | Save | 20,000 | 16. Save time: 101001395, 101001587, 101003884, 101003957, 101004348, 101009172, 101009443, 101009700, 101011569, 101011763, 101012298, 101012765, 101017958. Power wait: 101001745, 101011610. Restarts: 101012618 |
 | The same | Contention | 20,000 | 5. Save time: 101000177, 101002014, 101011215, 101016209. Restarts: 101012328 |
-| With the reviewed rule | Save | 4,000 | 6: 101000963, 101001218, 101001395, 101001587, 101001745, 101003884 |
+| With three of the five excuses narrowed or removed | Save | 4,000 | 6: 101000963, 101001218, 101001395, 101001587, 101001745, 101003884 |
 
-No transaction was refused. These are `contention-loses-save`; the classes come from traces of about half of them:
+No large sweep ran with all five undone, so the present rates are somewhat higher. No transaction was refused. These are `contention-loses-save`; the classes come from traces of about half of them:
 
 | Class | Seeds |
 | --- | --- |

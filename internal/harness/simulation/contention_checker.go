@@ -7,7 +7,6 @@ import (
 	"time"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -203,8 +202,7 @@ func (c *contentionChecker) checkRejection(task *ledgerpb.Task) {
 		return
 	}
 	c.shard.cluster.counters["critical rejections checked"]++
-	// A requeued task is known to need the extensions that it has used.
-	latestStart := task.Spec.Deadline - max(rejectionMargin, task.Spec.Duration+max(0, task.ExtraWork-task.WorkDone)/task.Spec.Power)
+	latestStart := task.Spec.Deadline - max(rejectionMargin, task.Spec.Duration)
 	if slack := latestStart - max(history.feasibleSince, task.Spec.EarliestStart); history.feasibleSince != 0 && slack >= startMargin {
 		c.shard.cluster.Failf("rank: only lower ranks held what a critical task needed from %d ms before its latest start: %v", slack, taskSummary{task})
 	}
@@ -230,8 +228,7 @@ func (c *contentionChecker) sumCriticalDemand(task *ledgerpb.Task, isIncluded fu
 		// Only a first instance is certain to have no more than its declared duration reserved.
 		isOverrunning := spec.MayOverrun && other.Epoch == 1 && instance != nil && !instance.hasExited && instance.runTime.Milliseconds() > spec.Duration+maxSaveTime
 		if other.Id != task.Id && isCritical(other) && other.Cell != "" && !isOverrunning && isIncluded(other) {
-			work := max(spec.Power*max(spec.MaxDuration, spec.Deadline-c.shard.time), ledger.GetReservedQuota(other)[ledger.QuotaWork]*1000)
-			sum = demand{sum.power + spec.Power, sum.memoryBytes + spec.MemoryBytes, sum.work + work}
+			sum = demand{sum.power + spec.Power, sum.memoryBytes + spec.MemoryBytes, sum.work + spec.Power*max(spec.MaxDuration, spec.Deadline-c.shard.time)}
 		}
 	}
 	return sum

@@ -385,7 +385,7 @@ func TestContentionCheckerFindsPlantedViolations(t *testing.T) {
 		"urgent window elsewhere":          {func(f contentionFixture) { f.stopJobBesideUrgentTask(critical, "p0-c1") }, "save time:"},
 		"lower rank beside urgency":        {func(f contentionFixture) { f.stopJobBesideUrgentTask(batch, "p0-c0") }, "save time:"},
 		"urgent lower rank behind it":      {contentionFixture.stopJobBesideUrgentBatchTask, "save time:"},
-		"long job expires":                 {func(f contentionFixture) { f.stopJobWithoutSlack(ledgerpb.EvictionCause_EVICTION_CAUSE_EXPIRY) }, ""},
+		"long job expires":                 {func(f contentionFixture) { f.stopJobWithoutSlack(ledgerpb.EvictionCause_EVICTION_CAUSE_EXPIRY) }, "save time:"},
 		"long job is preempted":            {func(f contentionFixture) { f.stopJobWithoutSlack(ledgerpb.EvictionCause_EVICTION_CAUSE_PREEMPTION) }, "save time:"},
 		"urgency that has passed":          {contentionFixture.stopJobAfterItsRecovery, "save time:"},
 		"fault of the job's cell":          {func(f contentionFixture) { f.stopJobDuringFault("p0-c0") }, ""},

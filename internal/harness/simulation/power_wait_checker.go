@@ -27,8 +27,7 @@ func (c *contentionChecker) checkPowerWait(stopped *job) {
 		waitTime = cluster.Now() - stopped.suspendedAt
 	}
 	// Waiting for half of the slack leaves as much slack as the wait has taken.
-	// A restart repeats at least the lost time, which the ledger's total omits for an overrun.
-	end := task.Spec.Deadline - max(lostTime.Milliseconds(), (ledger.ComputeTotalWork(task)-task.WorkDone)/task.Spec.Power)
+	end := task.Spec.Deadline - max(0, ledger.ComputeTotalWork(task)-task.WorkDone)/task.Spec.Power
 	if windows := c.shard.cells[stopped.task.Cell].GetMaintenanceWindows(); len(windows) > 0 {
 		end = min(end, windows[0].Start)
 	}

@@ -77,9 +77,7 @@ func (c *contentionChecker) checkSaveTime(stopped *job) {
 		return
 	}
 	remainingTime := max(rejectionMargin, task.Spec.Duration-stopped.runTime.Milliseconds())
-	availableTime := task.Spec.Deadline - c.shard.time
-	hasExpired := availableTime < remainingTime+startMargin && task.Eviction.GetCause() == ledgerpb.EvictionCause_EVICTION_CAUSE_EXPIRY
-	if hasExpired || availableTime < min(maxSaveTime, remainingTime+task.Spec.StopGracePeriod+saveMargin) {
+	if task.Spec.Deadline-c.shard.time < min(maxSaveTime, remainingTime+task.Spec.StopGracePeriod+saveMargin) {
 		cluster.counters["saves shortened by their deadline"]++
 		return
 	}
