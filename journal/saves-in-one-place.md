@@ -58,9 +58,10 @@ The aim was 20,000 new seeds of each workload without a failure. **It was missed
 | 2806f916, with the former rule | Save | 3,000 | 12 |
 | The change of d9d2ed20, before the review of the rule | Save | 20,000 | 16. Save time: 101001395, 101001587, 101003884, 101003957, 101004348, 101009172, 101009443, 101009700, 101011569, 101011763, 101012298, 101012765, 101017958. Power wait: 101001745, 101011610. Restarts: 101012618 |
 | The same | Contention | 20,000 | 5. Save time: 101000177, 101002014, 101011215, 101016209. Restarts: 101012328 |
+| The same | Eviction | 20,000 | 1: 101017857. A task that had been dispatched with a partner was rejected just before that cell returned with a result. That resembles `late-report-loses-work`, and was not traced. The seed passes at 2806f916 and at 0eca2d76 |
 | With three of the five excuses narrowed or removed | Save | 4,000 | 6: 101000963, 101001218, 101001395, 101001587, 101001745, 101003884 |
 
-No large sweep ran with all five undone, so the present rates are somewhat higher. No transaction was refused. These are `contention-loses-save`; the classes come from traces of about half of them:
+No large sweep ran with all five undone, so the present rates are somewhat higher. No transaction was refused. Those of Save and Contention are `contention-loses-save`; the classes come from traces of about half of them:
 
 | Class | Seeds |
 | --- | --- |
