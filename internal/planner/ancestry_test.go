@@ -234,6 +234,7 @@ func TestRestoreAdoptsAStageOnlyBehindTheResultThatItHasRead(t *testing.T) {
 				}
 				s.sendInventory(cell, inventory)
 			}
+			s.repeatDueInventories()
 			expectEqual(t, "whether the stage has outputs at the last inventory", s.tasks["stage"].Checkpoint != nil, test.isAdopted)
 			s.execute(newFinishCommand(false))
 

@@ -41,6 +41,7 @@ func TestRestoreKeepsAStageThatRanBehindProducersWithoutData(t *testing.T) {
 	result.Checkpoint.Ancestry.ProducerResults = []*pb.ProducerResult{{TaskId: second.Id}}
 
 	s.sendInventories(nil, result)
+	s.repeatDueInventories()
 
 	for _, name := range []string{"first", "second", "stage"} {
 		s.expectStatus(name, pb.Status_STATUS_SUCCEEDED)
@@ -75,6 +76,7 @@ func TestRestoreInfersNoSuccessOfADependencyThatMayHaveFailed(t *testing.T) {
 	result.Checkpoint.Ancestry.ProducerResults = []*pb.ProducerResult{{TaskId: producer.Id}}
 
 	s.sendInventories(nil, result)
+	s.repeatDueInventories()
 
 	s.expectStatus("stage", pb.Status_STATUS_SUCCEEDED)
 	expectEqual(t, "whether the optional dependency has ended", ledger.IsFinished(s.tasks["optional"]), false)
@@ -240,4 +242,48 @@ func TestLedgerRequiresAStageBehindARestoredTaskWithoutData(t *testing.T) {
 		}
 	}
 	require.NoError(t, commitSuccess(first.Id, stage.Id, second.Id))
+}
+
+// repeatDueInventories has each cell that was asked to fetch a version list versions.
+func (s *testShard) repeatDueInventories(versions ...*pb.StoredVersion) {
+	s.Helper()
+	for _, cell := range restoredCells {
+		if s.state.Cell(cell).Record.Reconciliation == pb.Reconciliation_RECONCILIATION_INVENTORY_DUE {
+			s.sendInventory(cell, &pb.InventoryReport{Versions: versions})
+		}
+	}
+}
+
+func TestRestoreCopiesTheResultOfAStageBeforeItSucceeds(t *testing.T) {
+	s := newTestShard(t, len(restoredCells), 1)
+	producer := s.submit("producer", 100, minute, 10*hour, dependingOn())
+	stage := s.submit("stage", 100, minute, 10*hour, asProgram, dependingOn("producer"))
+	s.restore(minute)
+	result := withAncestry(newStoredResult(stage, 1, 1, 1, &pb.StoredExit{}), 1, nil)
+	result.Checkpoint.Ancestry.ProducerResults = []*pb.ProducerResult{{TaskId: producer.Id}}
+
+	s.sendInventories(nil, result)
+	s.repeatDueInventories(result)
+
+	s.expectStatus("stage", pb.Status_STATUS_SUCCEEDED)
+	copies := slices.DeleteFunc(slices.Clone(s.state.Object(stage.Id).Replicas), func(replica *pb.Replica) bool { return !replica.Verified })
+	expectEqual(t, "copies of the result", len(copies), ledger.RequiredCopies)
+}
+
+func TestRestoreCommitsNoResultOfAStageThatItCouldNotCopy(t *testing.T) {
+	s := newTestShard(t, len(restoredCells), 1)
+	producer := s.submit("producer", 100, minute, 10*hour, dependingOn())
+	stage := s.submit("stage", 100, minute, 10*hour, asProgram, dependingOn("producer"))
+	s.restore(minute)
+	result := withAncestry(newStoredResult(stage, 1, 1, 1, &pb.StoredExit{}), 1, nil)
+	result.Checkpoint.Ancestry.ProducerResults = []*pb.ProducerResult{{TaskId: producer.Id}}
+
+	s.sendInventories(nil, result)
+	s.repeatDueInventories()
+
+	var violation error
+	if s.tasks["stage"].Status == pb.Status_STATUS_SUCCEEDED {
+		violation = errors.New("the stage has succeeded with one copy of its result")
+	}
+	require.ExpectedFailure(t, "restore-commits-sole-copy", violation)
 }

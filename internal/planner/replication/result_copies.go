@@ -13,6 +13,7 @@ import (
 
 // A restored task does not adopt a result, or a version with new outputs, that has fewer copies than its checkpoint. So that no such
 // version is discarded, the checkpoint's holders are asked, once, to fetch it and repeat their inventories. Both kinds are called results here.
+// The only copy of a stage that has begun on board gets new holders in the same way.
 
 // requestResultCopies makes those requests, and returns the cells that have got one.
 func (m *Manager) requestResultCopies(now int64) (fetchingCells []string, err error) {
@@ -21,7 +22,7 @@ func (m *Manager) requestResultCopies(now int64) (fetchingCells []string, err er
 		if task == nil || hasResultRequest(m.state.Object(task.Id)) {
 			continue
 		}
-		result, targets := m.findUncopiedResult(task, decodeListedVersions(setting))
+		result, targets := m.findUncopiedResult(now, task, decodeListedVersions(setting))
 		if len(targets) == 0 {
 			continue
 		}
@@ -47,7 +48,14 @@ func (m *Manager) requestResultCopies(now int64) (fetchingCells []string, err er
 
 // findUncopiedResult returns the newest version if it is one that the task would discard, and the holders of its checkpoint
 // that lack it. It returns no holders if a cell that the copy needs is disconnected or has no storage.
-func (m *Manager) findUncopiedResult(task *ledgerpb.Task, listed *ledgerpb.ListedVersions) (*ledgerpb.ListedVersion, []*ledgerpb.Replica) {
+func (m *Manager) findUncopiedResult(now int64, task *ledgerpb.Task, listed *ledgerpb.ListedVersions) (*ledgerpb.ListedVersion, []*ledgerpb.Replica) {
+	// A stage that has begun on board is copied only once its producers have committed, and is no candidate until then.
+	if count := len(listed.Versions); count > 0 {
+		last := listed.Versions[count-1]
+		if len(last.Checkpoint.Ancestry.GetProducerResults()) > 0 && ledger.IsBlocked(task) && m.keepPresentHolders(last) && countCopies(last) == 1 {
+			return last, m.chooseFirstHolders(now, m.editObject(0, task), last)
+		}
+	}
 	candidates, final := m.listCandidates(task, m.listHeldVersions(task, listed))
 	if len(candidates) == 0 || final != nil && final.Exit == nil {
 		return nil, nil
@@ -67,6 +75,19 @@ func (m *Manager) findUncopiedResult(task *ledgerpb.Task, listed *ledgerpb.Liste
 	}
 	return result, slices.DeleteFunc(slices.Clone(chosen.Holders), func(holder *ledgerpb.Replica) bool {
 		return ledger.FindReplica(&ledgerpb.Object{Replicas: result.Holders}, holder.Cell) != nil
+	})
+}
+
+// chooseFirstHolders returns the connected cells that should fetch result, whose only copy the task would otherwise commit. It edits object.
+func (m *Manager) chooseFirstHolders(now int64, object *ledgerpb.Object, result *ledgerpb.ListedVersion) []*ledgerpb.Replica {
+	source := result.Holders[0].Cell
+	if !lifecycle.IsConnected(m.state, source) {
+		return nil
+	}
+	m.DesignateReplica(object, m.state.Cell(source).Record)
+	m.addMissingReplicas(now, object, nil, "")
+	return slices.DeleteFunc(slices.Clone(object.Replicas), func(replica *ledgerpb.Replica) bool {
+		return replica.Cell == source || replica.Retiring || !lifecycle.IsConnected(m.state, replica.Cell)
 	})
 }
 
