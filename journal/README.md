@@ -254,6 +254,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | An ingest for one platform accepted copies on others | [bug-platform-only-ingest-accepts-others](bug-platform-only-ingest-accepts-others.md) |
 | A second ingest was dropped with the answer to the first | [bug-second-ingest-is-dropped](bug-second-ingest-is-dropped.md) |
 | A restore committed a stage's only copy | [bug-restore-commits-sole-copy](bug-restore-commits-sole-copy.md) |
+| An ingest never completed after its origin had been away | [bug-ingest-never-completes](bug-ingest-never-completes.md) |
 | A suspended watch reported an outage | [bug-suspended-watch-reports-outage](bug-suspended-watch-reports-outage.md) |
 | A recreated cluster deleted the data of the first | [bug-recreated-cluster-deletes-data](bug-recreated-cluster-deletes-data.md) |
 | The finish of a restore deleted data that its source merely lacked | [bug-finish-deletes-unknown-data](bug-finish-deletes-unknown-data.md) |

@@ -21,7 +21,7 @@ With only the interception added, a program of 300 to 400 threaded children with
 
 ## Limits
 
-No fix for these keeps the documented behavior.
+No fix for these keeps the documented behavior. Four of them stay listed as open bugs, since a reviewer found that a new option would fix each: those of schedules, webhooks, the network and secrets.
 
 | Name | Why |
 | --- | --- |

@@ -39,3 +39,14 @@ The planner alone ran 150 sets of one to three pipelines on 2 to 6 cells. Each h
 The last row is no fault of pipelines: a single task with the same urgency is rejected too, since in a long backlog a task for which the plan has no start postpones no running job, whatever its slack.
 It is open as `urgent-task-waits-behind-slack`. Four failures of the two rows above were traced. In two, a wide level needed more rounds than "Needed by" allows for. In two, the latest start of the pipeline
 came before its first waiting task was urgent, so it was rejected without having tried to postpone a job. Both are open as `wide-pipeline-starts-too-late`. No fix of either name was tried.
+
+## At de06f548
+
+1,000 seeds of each workload, from 106000000. Fleet, Eviction and Save passed. None of these was traced; the first four are the expected failures of `returned-work-is-discarded`.
+
+| Workload | Seed | Violation |
+| --- | --- | --- |
+| Ground | 106000275 | A task was rejected 0.2 s before its cell saved the result |
+| Pipeline | 106000311 | A task restarted 0.06 s before its cell saved the result |
+| Gap | 106000349, 106000843 | A point was discarded, after a rollback on its platform |
+| Contention | 106000175, 106000682 | The rule on save time: `contention-loses-save` |

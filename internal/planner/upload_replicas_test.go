@@ -149,3 +149,18 @@ func TestIngestWaitsForThePlannedEndOfACrosslinkGap(t *testing.T) {
 		t.Errorf("object = %v, expected a replica on its origin", object)
 	}
 }
+
+func TestOriginThatIsDesignatedAgainComesFirst(t *testing.T) {
+	d := newDataPlane(t, 1, 4)
+	d.silent["p0-c1"] = true
+	d.advance(5 * second)
+	d.createArtifactOn("p0-c1")
+	clear(d.silent)
+	d.advance(second)
+
+	object := d.createArtifactOn("p0-c1")
+
+	if ledger.GetActiveOrigin(object) != "p0-c1" || object.Replicas[0].Cell != "p0-c1" {
+		t.Errorf("replicas = %v, expected the origin first, since a server reads the upload from the first", object.Replicas)
+	}
+}

@@ -160,6 +160,14 @@ func requireKnownViolation(t *testing.T, workload Workload, seed uint64, knownIs
 	require.ExpectedFailure(t, knownIssue, violation)
 }
 
+func TestWorkThatACellReturnsWithIsKept(t *testing.T) {
+	t.Parallel()
+	requireKnownViolation(t, WorkloadGround, 106000275, "returned-work-is-discarded", "p0-c1 has returned with the result that it saved under epoch 3")
+	requireKnownViolation(t, WorkloadPipelines, 106000311, "returned-work-is-discarded", "p20-c0 has returned with the result that it saved under epoch 2")
+	requireKnownViolation(t, WorkloadGaps, 106000349, "returned-work-is-discarded", "p2-c0 has returned with the point that it saved under epoch 3")
+	requireKnownViolation(t, WorkloadGaps, 106000843, "returned-work-is-discarded", "p2-c0 has returned with the point that it saved under epoch 2")
+}
+
 func TestContendedJobsKeepTheirSaves(t *testing.T) {
 	for _, seed := range []uint64{9505800, 9512216, 9513525, 9517544, 9517721, 9518060, 9519957, 9519979} {
 		require.NoError(t, Run(WorkloadContention, seed, nil).Err)

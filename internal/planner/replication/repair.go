@@ -254,6 +254,12 @@ func (m *Manager) sortReplicas(object *ledgerpb.Object, ownCell string) {
 	slices.SortStableFunc(object.Replicas, func(a, b *ledgerpb.Replica) int {
 		return cmp.Or(cmp.Compare(m.rankForGroundLink(object, a), m.rankForGroundLink(object, b)), cmp.Compare(getSortKey(a), getSortKey(b)))
 	})
+	// A server completes an ingest from the first replica.
+	origin := ledger.GetActiveOrigin(object)
+	if index := slices.IndexFunc(object.Replicas, func(replica *ledgerpb.Replica) bool { return replica.Cell == origin }); index > 0 && object.Content == nil {
+		replica := object.Replicas[index]
+		object.Replicas = slices.Insert(slices.Delete(object.Replicas, index, index+1), 0, replica)
+	}
 }
 
 // isDeferredForMoves reports whether the object's repair waits for an evacuation. A
