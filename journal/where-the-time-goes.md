@@ -169,3 +169,8 @@ Without the factor of 100, a backplane has 750 kb/s, and handshakes and manifest
 - The memory holds the jobs' states and the results that wait for a link: 50 MB a second, against 24 GB in all with fast links. The agents grew from 6 to 16 GB meanwhile. So the whole run needs about 80 GB.
 - Most of the 234,533 failed copies were dials that timed out. The simulator had about 16,000 descriptors throughout, which is its proxy's limit of 12 connections a cell. The machine refused more than 20,000 descriptors,
   so these runs cannot tell how much of the low goodput is that limit's.
+
+## After the fixes of decisions, saves and gaps: 20f6cb25
+
+One run of the mission with fast links, on a machine that lost 15% to its host. Every promise held. The goodput was 0.783, and the p99 132 ms, or 258 in the worst 10 s.
+The evacuations saved all 195 jobs, in 7.6, 2.6 and 9.4 s. The latencies are not comparable with those of the last table, whose machine lost 1.4%.
