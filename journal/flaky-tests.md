@@ -38,3 +38,7 @@ A partner seemed to need its inputs before the gap, so a test was made to wait f
 
 `TestKeyRotationInvalidatesEarlierTokensOnlyWhenItFinishes` failed once, on a busy host, because its server could not listen again on an address of its own. `Close` closes the listener before it returns.
 The likely cause, which was not reproduced, is a child of a parallel test that held the descriptor between its fork and its exec. The harness now repeats that `listen` for up to 10 s.
+
+## A plugin of the generator was busy
+
+With its plugins missing from the build cache, `buf generate` failed once with "text file busy", since parallel calls of `go tool` wrote and ran one file. CI now builds them first.
