@@ -60,7 +60,7 @@ func printError(stderr io.Writer, command *cobra.Command, err error) {
 }
 
 // version is the latest release in CHANGELOG.md.
-const version = "0.4.0"
+const version = "0.5.0"
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
