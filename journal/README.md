@@ -861,6 +861,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | The tutorials failed when they were pasted | [bug-tutorials-fail-when-pasted](bug-tutorials-fail-when-pasted.md) |
 | An arriving copy suspended a job that filled its cell's heat | [bug-reception-suspends-job](bug-reception-suspends-job.md) |
 | A job without a cgroup went on after the host had killed its child | [bug-polled-job-misses-host-kill](bug-polled-job-misses-host-kill.md) |
+| A job without a cgroup succeeded although the kernel had killed its child | [bug-host-kill-missed-during-reaping](bug-host-kill-missed-during-reaping.md) |
 | Open issues of security and of the servers | [open-issues-security](open-issues-security.md) |
 | A task that waited again was planned for its deadline | [bug-retry-has-false-start](bug-retry-has-false-start.md) |
 | An estimate omitted the free power of a platform in a gap | [bug-estimate-omits-platform-in-gap](bug-estimate-omits-platform-in-gap.md) |

@@ -97,20 +97,71 @@ else: os.wait()`, 1<<30, 1<<20)
 	neighbor.requireSuccess()
 }
 
+// suspectsKill reports what a check that follows previous concludes from a rise of the kernel's count.
+func suspectsKill(tree *processTree, previous map[processKey]int64) bool {
+	return (&hostKillDetector{killCount: -1, childFaults: previous}).checkKills(tree) != nil
+}
+
 func TestKilledChildIsNoticedBeforeItIsReaped(t *testing.T) {
 	t.Parallel()
 	p := startProgram(t, "if os.fork() == 0: print('ready')\nhold()", 64<<20, 1<<20)
 	require.WaitUntil(t, "the program is ready", func() bool { return strings.Contains(p.readOutput(), "ready") })
 	tree := &processTree{initID: p.initID}
 	previous := readChildFaults(tree)
-	if hasLostProcess(previous, readChildFaults(tree)) {
-		t.Error("hasLostProcess() = true before the kill")
+	if suspectsKill(tree, previous) {
+		t.Error("suspectsKill() = true before the kill")
 	}
 
 	require.NoError(t, unix.Kill(listChildren(p.findCommandID())[0], unix.SIGKILL))
 
-	if !hasLostProcess(previous, readChildFaults(tree)) {
-		t.Error("hasLostProcess() = false after the kill")
+	if !suspectsKill(tree, previous) {
+		t.Error("suspectsKill() = false after the kill")
+	}
+}
+
+func TestKilledChildIsNoticedWhileItIsReaped(t *testing.T) {
+	t.Parallel()
+	p := startProgram(t, `
+import signal
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+print("ready")
+while signal.sigwait([signal.SIGUSR1]):
+    if os.fork() == 0: signal.pause()
+    os.wait()`, 64<<20, 1<<20)
+	require.WaitUntil(t, "the program is ready", func() bool { return strings.Contains(p.readOutput(), "ready") })
+	tree, commandID := &processTree{initID: p.initID}, p.findCommandID()
+	for index := range 100 {
+		previous := readChildFaults(tree)
+		require.NoError(t, unix.Kill(commandID, unix.SIGUSR1))
+		// A reaped child shows only by its page faults, and the kernel's victim has had some.
+		require.WaitUntil(t, "the child sleeps", func() bool {
+			childIDs := listChildren(commandID)
+			return len(childIDs) == 1 && readThreadState(childIDs[0]) == "S"
+		})
+
+		require.NoError(t, unix.Kill(listChildren(commandID)[0], unix.SIGKILL))
+
+		for isReaped := false; !isReaped; {
+			isReaped = len(listChildren(commandID)) == 0
+			if !suspectsKill(tree, previous) {
+				t.Fatalf("suspectsKill() = false after kill %d", index)
+			}
+		}
+	}
+}
+
+func TestCommandIsActivityAfterAListingWithoutIt(t *testing.T) {
+	t.Parallel()
+	p := createProgram(t, "print('ready')\nhold()", 64<<20, 1<<20)
+	tree := &processTree{initID: p.initID}
+	tree.listProcesses()
+	previous := tree.readActivityCounter()
+
+	p.SetShare(1)
+	require.WaitUntil(t, "the program is ready", func() bool { return strings.Contains(p.readOutput(), "ready") })
+
+	if tree.readActivityCounter() == previous {
+		t.Errorf("readActivityCounter() = %v before and after the command's start", previous)
 	}
 }
 

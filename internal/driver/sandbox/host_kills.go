@@ -20,7 +20,7 @@ func countHostMemoryKills() int64 { return sumFields(findKillCounter(), "oom_kil
 type hostKillDetector struct {
 	mutex     sync.Mutex
 	killCount int64
-	// childFaults has each process, as of a time before killCount was read. The value grows whenever the process reaps a child.
+	// childFaults has each process by its inner ID, as of a time before killCount was read. The value grows whenever the process reaps a child.
 	childFaults map[processKey]int64
 	isKilled    bool
 }
@@ -30,7 +30,7 @@ func (d *hostKillDetector) checkKills(tree *processTree) *Exit {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	childFaults, killCount := readChildFaults(tree), countHostMemoryKills()
-	if d.childFaults != nil && killCount > d.killCount && hasLostProcess(d.childFaults, readChildFaults(tree)) {
+	if d.childFaults != nil && killCount > d.killCount && hasLostProcess(tree, d.childFaults) {
 		d.isKilled = true
 	}
 	d.childFaults, d.killCount = childFaults, killCount
@@ -41,27 +41,32 @@ func (d *hostKillDetector) checkKills(tree *processTree) *Exit {
 }
 
 func readChildFaults(tree *processTree) map[processKey]int64 {
-	initProcess, _ := readProcess(tree.initID)
 	childFaults := map[processKey]int64{}
-	for _, p := range append(tree.listProcesses(), initProcess) {
-		childFaults[processKey{p.id, p.startTime}] = p.childFaultCount
+	for innerID, directory := range tree.iterateInnerDirectories() {
+		if p, exists := parseProcess(innerID, readText(directory+"/stat")); exists {
+			childFaults[processKey{p.id, p.startTime}] = p.childFaultCount
+		}
 	}
 	return childFaults
 }
 
-// hasLostProcess reports whether a process has ended between two results of readChildFaults, or is being killed.
-func hasLostProcess(previous, present map[processKey]int64) bool {
-	for key := range previous {
-		if _, isAlive := present[key]; !isAlive {
+// hasLostProcess reports whether a process has ended since previous was read, or is being killed.
+//
+// The order of the reads leaves no gap. A victim that the listing lacks was reaped before its end, and so is in the count of
+// an ancestor, which is read later. A victim or an ancestor that is reaped after the listing has no entry left to read.
+func hasLostProcess(tree *processTree, previous map[processKey]int64) bool {
+	survivorCount := 0
+	for innerID, directory := range tree.iterateInnerDirectories() {
+		// The kernel counts a kill and sends its signal under a lock that this read takes too. The signal stays pending until the process is reaped.
+		pendingSignals, _ := strconv.ParseUint(findStatusField(readText(directory+"/status"), "ShdPnd"), 16, 64)
+		p, exists := parseProcess(innerID, readText(directory+"/stat"))
+		faultCount, isKnown := previous[processKey{p.id, p.startTime}]
+		if !exists || p.state == "X" || p.childFaultCount != faultCount || pendingSignals&(1<<(unix.SIGKILL-1)) != 0 {
 			return true
 		}
-	}
-	for key, faultCount := range present {
-		// The kernel counts a kill and sends its signal under a lock that this read takes too. The signal stays pending until the process is gone.
-		pendingSignals, err := strconv.ParseUint(findStatusField(readText(getProcDirectory(key.id)+"/status"), "ShdPnd"), 16, 64)
-		if faultCount != previous[key] || err != nil || pendingSignals&(1<<(unix.SIGKILL-1)) != 0 {
-			return true
+		if isKnown {
+			survivorCount++
 		}
 	}
-	return false
+	return survivorCount < len(previous)
 }

@@ -3,6 +3,7 @@ package sandbox
 import (
 	"cmp"
 	"errors"
+	"iter"
 	"os"
 	"slices"
 	"strings"
@@ -78,6 +79,19 @@ func (t *processTree) listThreads() (threadIDs []int, isComplete bool) {
 	return threadIDs, listing.isComplete
 }
 
+// iterateInnerDirectories yields the inner ID of each process, process 1 included, and its directory in the job's /proc. The
+// listing ends before the first result, and has every process that has existed throughout it.
+func (t *processTree) iterateInnerDirectories() iter.Seq2[int, string] {
+	return func(yield func(int, string) bool) {
+		root := getRootPath(t.initID)
+		for _, innerID := range listNumbers(root + "/proc") {
+			if !yield(innerID, root+getProcDirectory(innerID)) {
+				return
+			}
+		}
+	}
+}
+
 // findProcess returns the ID of the process that has innerID in the job's namespace, or 0.
 func (t *processTree) findProcess(innerID int) int {
 	readIDs := func(id int) []string {
@@ -92,10 +106,10 @@ func (t *processTree) findProcess(innerID int) int {
 	return 0
 }
 
-// readActivityCounter is an activityWatch.readCounter. A new process needs a known one to run, and each change causes a listing.
+// readActivityCounter is an activityWatch.readCounter. A new process other than the command needs a known one to run, and each change causes a listing.
 func (t *processTree) readActivityCounter() (sum time.Duration) {
 	listing := t.last.Load()
-	if listing == nil || !listing.isComplete {
+	if listing == nil || !listing.isComplete || len(listing.processes) == 0 {
 		return readMonotonicClock()
 	}
 	for _, p := range listing.processes {
