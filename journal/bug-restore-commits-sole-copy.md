@@ -6,13 +6,22 @@
 
 **Cause.** Such a stage is copied only once its producers have committed. The restore copied a version only to the holders of an earlier one, and adopted a single copy if there was none.
 
-**Fix.** Before the adoption, the restore chooses holders for the stage's newest version, and has them fetch it and repeat their inventories.
-Doing so for every version with one copy was tried first. It missed the stage, which is no candidate until its producers are adopted.
+**First fix.** Before the adoption, the restore chose holders for a blocked stage's newest version, and had them fetch it. If that failed, it adopted the single copy as before.
+That also caused a wrong answer (restore seed 113004192). A second holder proves that the lost history had unblocked a stage, and the restore took its own copies for that proof. The stage then succeeded although its producer ran again.
 
-**Cost.** The adoption waits for those transfers.
+**Second fix.** The rule now holds for every task, since any job's first version with outputs can have one copy, as after `umbra job checkpoint --local`.
 
-**Still open.** If the fetch fails, the single copy is adopted as before, since the alternative discards a finished result. The tester also saw a running stage stay `PENDING` after the rollback of its only copy, which was not traced.
+- Each version that the restore would commit with too few copies is first copied, also one with two.
+- If a single copy remains, and the inventories show that nothing of the task was acknowledged, it is not committed. A result is collected, and another version becomes a recovery point. A task with an earlier checkpoint already had that rule.
+- Copies that the restore has requested prove nothing about producers.
 
-**Tests.** `TestRestoreCopiesTheResultOfAStageBeforeItSucceeds`. `TestRestoreCommitsNoResultOfAStageThatItCouldNotCopy` is the expected failure. Three other tests now answer the repeated request for an inventory, with the same assertions.
+The first sweep of this lost two acknowledged results (seeds 113000636 and 113001785). A cell had stored such a result again under a later epoch, with one copy, and the restore looked only at that version. It now takes the original if that has more copies.
 
-Of 2,000 restore seeds from 105000000, three fail the rule on saved work before the fix (105000176, 105000570, 105001662), and three after it (105000439 and the last two). None was traced.
+**What a restore still commits with fewer than three copies** may have been acknowledged: a version that a holder has marked, one with two copies, or one whose other disks may have been lost. Its outputs may have been read, so no rule can withhold them.
+
+**The stage that stayed `PENDING`** had the same cause. Its checkpoint was such a single copy, a rollback erased it, and the task waited 15 minutes for that disk to return. The tester's load repeated it before the second fix, and passes after it.
+
+**Cost.** The adoption waits for those transfers. If they fail, the outputs commit after `finish`.
+
+**Tests.** `TestRestoreCopiesTheResultOfAStageBeforeItSucceeds`, `TestRestoreCollectsTheResultOfAStageThatItCouldNotCopy`, `TestRestoreCommitsTheFirstOutputsOfAJobOnlyWithTheirCopies`, `TestCopyThatARestoreRequestsShowsNoSuccessOfAProducer` and `TestRestoreKeepsAResultThatACellHasStoredAgainWithOneCopy`.
+Twelve other tests now answer the repeated request for an inventory, with the same assertions.

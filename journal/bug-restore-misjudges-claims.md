@@ -6,7 +6,7 @@
 | --- | --- | --- | --- |
 | 103003049 | An acknowledged result, with its outputs, was replaced by that of a claim | The claim's cell listed nothing older, which passed for its adoption. That inference outweighed the holders' marks | A marked version refutes every claim that does not continue it |
 | 103000001 | The partner's point was discarded | The source's claim refuted it, although that was refuted itself | Only a version that is kept refutes another |
-| 103000549, 103001267 | A success, or much work, was discarded for a checkpoint of the first run | That checkpoint may have been acknowledged | It yields if it is unmarked, and adds no output to what both runs share |
+| 103000549, 103001267 | A success, or much work, was discarded for a checkpoint of the first run | That checkpoint may have been acknowledged | It yielded if it was unmarked, and added no output to what both runs share. That broke a promise, and [was undone](bug-restore-replaces-checkpoint.md) |
 | 103004223 | A failure prevailed over the later success | It may have been acknowledged, although it followed the restore | A failure after the restore's time refutes no success |
 | 103000511 | A success showed no failed attempt | The second run repeats the number of the first | The outcome counts the discarded attempts too |
 

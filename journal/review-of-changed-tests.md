@@ -174,4 +174,4 @@ A reviewer who wrote none of them read the changes of 79ca9d58, 9c7a41de and b67
 | `recordLostFence`, `listEpochsOfLastInstance` | A result or a point of the lost history's last instance, also after `finish`. | Looser than in the table above, for an intended change. The cell and the epoch must still be ones that the lost history issued. |
 
 A second reviewer found one promise narrower. With `subsumesVersion`, a restore may replace a checkpoint that was perhaps acknowledged by a version of another branch, if that has more work and the same committed outputs.
-The same reviewer noted that the test of `task wait` now repeats its assertion, and that `TestKillOfAPolledJobsChildIsAHostFault` has an idle neighbor only. None of the three was changed.
+The same reviewer noted that the test of `task wait` now repeats its assertion, and that `TestKillOfAPolledJobsChildIsAHostFault` has an idle neighbor only. The first [has been fixed since](bug-restore-replaces-checkpoint.md).

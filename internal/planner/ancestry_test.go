@@ -97,6 +97,7 @@ func TestRestoreDoesNotJoinTwoAttempts(t *testing.T) {
 	discarded, point := withAncestry(newStoredCheckpoint(task, 1, 1, 1), 1, nil), withAncestry(newStoredCheckpoint(task, 3, 2, 1), 1, nil)
 
 	s.sendInventories(discarded, point)
+	s.repeatDueInventories(point)
 	s.execute(newFinishCommand(true))
 
 	s.expectVersion("checkpoint", s.tasks["job"].Checkpoint, 3, 2)
@@ -129,6 +130,7 @@ func TestRestoreIgnoresAClaimThatDoesNotContinueACopiedVersion(t *testing.T) {
 					}
 					s.sendInventory(cell, inventory)
 				}
+				s.repeatDueInventories()
 
 				s.expectVersion("resume point", ledger.GetResumePoint(s.tasks["job"]), 2, 10)
 			})
@@ -150,6 +152,7 @@ func TestRestorePrefersAClaimOnlyIfItsCellHasLearnedOfItsAcknowledgement(t *test
 		s.sendInventory(restoredCells[0], &pb.InventoryReport{Versions: ownVersions})
 		s.sendInventory(restoredCells[1], &pb.InventoryReport{Versions: []*pb.StoredVersion{claimed}})
 		s.sendInventory(restoredCells[2], &pb.InventoryReport{Versions: []*pb.StoredVersion{other, claimed}})
+		s.completeRequestedFetches()
 
 		expectEqual(t, "epoch of the result", s.tasks["job"].Checkpoint.GetContent().GetEpoch(), expectedEpoch)
 	}
@@ -165,6 +168,7 @@ func TestRestorePrefersACollectedClaimToTheSuccessBeforeARollback(t *testing.T) 
 	for _, cell := range restoredCells[1:] {
 		s.sendInventory(cell, &pb.InventoryReport{Versions: []*pb.StoredVersion{other, collected}})
 	}
+	s.repeatDueInventories()
 
 	expectEqual(t, "epoch of the result", s.tasks["job"].Checkpoint.GetContent().GetEpoch(), 4)
 }
@@ -199,11 +203,12 @@ func TestRestoreAdoptsAStageOnlyBehindTheResultThatItHasRead(t *testing.T) {
 		// producerSequence is that of the producer's listed result, or 0. The stage has read that of sequence 1.
 		producerSequence           uint64
 		isCancelled, isStageCopied bool
-		isAdopted                  bool
+		isAdopted, failsToFetch    bool
 	}{
 		"producer has that result":                      {producerSequence: 1, isAdopted: true},
 		"producer has another result":                   {producerSequence: 2},
 		"producer has another result, stage has copies": {producerSequence: 2, isStageCopied: true},
+		"producer has another result with one copy":     {producerSequence: 2, isStageCopied: true, failsToFetch: true},
 		"producer runs again":                           {},
 		"producer was cancelled":                        {producerSequence: 1, isCancelled: true},
 		"producer's result has expired":                 {isStageCopied: true, isAdopted: true},
@@ -234,7 +239,10 @@ func TestRestoreAdoptsAStageOnlyBehindTheResultThatItHasRead(t *testing.T) {
 				}
 				s.sendInventory(cell, inventory)
 			}
-			s.repeatDueInventories()
+			if test.failsToFetch {
+				s.repeatDueInventories()
+			}
+			s.completeRequestedFetches()
 			expectEqual(t, "whether the stage has outputs at the last inventory", s.tasks["stage"].Checkpoint != nil, test.isAdopted)
 			s.execute(newFinishCommand(false))
 

@@ -86,6 +86,10 @@ func (p *Planner) RepeatLostUpdates(now int64, old *ledgerpb.Task, changes repli
 		if p.amendLiveTask(now, old, &ledgerpb.AmendCommand{Changes: changes.Amendment}, markRepetition).Refusal == ledgerpb.Refusal_REFUSAL_NONE {
 			return nil
 		}
+		if ledger.HasJobExited(task) {
+			restateDecision(now, task) // A job that has exited needs no reservation.
+			break
+		}
 		lifecycle.ReleaseCell(now, task)
 		lifecycle.DecideTask(now, task, replication.RestoredCause)
 	case lifecycle.IsAwaitingApproval(task):

@@ -241,7 +241,7 @@ func (p *Planner) recordReplicaFailure(now int64, cellName string, report *ledge
 
 // RetryTask implements replication.Planner.
 func (p *Planner) RetryTask(now int64, id uint64) {
-	if w := p.backlog.waiters[id]; w != nil && w.reservedCell == nil {
+	if w := p.backlog.waiters[id]; w != nil && w.reservedCell == nil && !lifecycle.IsHeld(p.state.Task(id)) {
 		p.retryWaiter(now, w)
 	}
 }

@@ -56,6 +56,7 @@ func TestRestoreKeepsTheOnlyCopyOfACancelledTasksCheckpoint(t *testing.T) {
 	for _, cell := range restoredCells[1:] {
 		s.sendInventory(cell, &pb.InventoryReport{})
 	}
+	s.repeatDueInventories()
 
 	s.expectStatus("job", pb.Status_STATUS_CANCELLED)
 	expectEqual(t, "sequence of the checkpoint", s.tasks["job"].Checkpoint.GetContent().GetSequence(), 1)

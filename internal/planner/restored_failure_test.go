@@ -39,6 +39,7 @@ func TestRestoreKeepsAFailureWhoseOwnCellHasDeletedItsResumePoint(t *testing.T) 
 			for index, cell := range restoredCells {
 				s.sendInventory(cell, &pb.InventoryReport{Versions: versions[index]})
 			}
+			s.repeatDueInventories()
 
 			s.expectStatus("job", test.expectedStatus)
 		})

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -41,7 +43,7 @@ func TestRestoreKeepsAStageThatRanBehindProducersWithoutData(t *testing.T) {
 	result.Checkpoint.Ancestry.ProducerResults = []*pb.ProducerResult{{TaskId: second.Id}}
 
 	s.sendInventories(nil, result)
-	s.repeatDueInventories()
+	s.repeatDueInventories(result)
 
 	for _, name := range []string{"first", "second", "stage"} {
 		s.expectStatus(name, pb.Status_STATUS_SUCCEEDED)
@@ -76,7 +78,7 @@ func TestRestoreInfersNoSuccessOfADependencyThatMayHaveFailed(t *testing.T) {
 	result.Checkpoint.Ancestry.ProducerResults = []*pb.ProducerResult{{TaskId: producer.Id}}
 
 	s.sendInventories(nil, result)
-	s.repeatDueInventories()
+	s.repeatDueInventories(result)
 
 	s.expectStatus("stage", pb.Status_STATUS_SUCCEEDED)
 	expectEqual(t, "whether the optional dependency has ended", ledger.IsFinished(s.tasks["optional"]), false)
@@ -254,6 +256,26 @@ func (s *testShard) repeatDueInventories(versions ...*pb.StoredVersion) {
 	}
 }
 
+// completeRequestedFetches has each cell that was asked to fetch versions list them.
+func (s *testShard) completeRequestedFetches() {
+	s.Helper()
+	for _, cell := range restoredCells {
+		inventory := &pb.InventoryReport{}
+		for _, task := range s.state.Tasks() {
+			listed := &pb.ListedVersions{}
+			require.NoError(s, proto.Unmarshal(s.state.Setting(ledger.MakeListedVersionsKey(task.Id)).GetValue(), listed))
+			for _, version := range listed.Versions {
+				if ledger.CompareVersions(ledger.FindReplica(s.state.Object(task.Id), cell).GetFetchingResult(), version.Checkpoint.Content) == 0 {
+					inventory.Versions = append(inventory.Versions, &pb.StoredVersion{ObjectId: task.Id, Tenant: task.Tenant, RequestId: task.RequestId, Checkpoint: version.Checkpoint})
+				}
+			}
+		}
+		if s.state.Cell(cell).Record.Reconciliation == pb.Reconciliation_RECONCILIATION_INVENTORY_DUE {
+			s.sendInventory(cell, inventory)
+		}
+	}
+}
+
 func TestRestoreCopiesTheResultOfAStageBeforeItSucceeds(t *testing.T) {
 	s := newTestShard(t, len(restoredCells), 1)
 	producer := s.submit("producer", 100, minute, 10*hour, dependingOn())
@@ -270,20 +292,133 @@ func TestRestoreCopiesTheResultOfAStageBeforeItSucceeds(t *testing.T) {
 	expectEqual(t, "copies of the result", len(copies), ledger.RequiredCopies)
 }
 
-func TestRestoreCommitsNoResultOfAStageThatItCouldNotCopy(t *testing.T) {
+func TestRestoreCollectsTheResultOfAStageThatItCouldNotCopy(t *testing.T) {
+	for name, isDisconnected := range map[string]bool{"fetches fail": false, "cell is disconnected": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newTestShard(t, len(restoredCells), 1)
+			producer := s.submit("producer", 100, minute, 10*hour, dependingOn())
+			stage := s.submit("stage", 100, minute, 10*hour, asProgram, dependingOn("producer"))
+			s.restore(minute)
+			result := withAncestry(newStoredResult(stage, 1, 1, 1, &pb.StoredExit{}), 1, nil)
+			result.Checkpoint.Ancestry.ProducerResults = []*pb.ProducerResult{{TaskId: producer.Id}}
+			s.offerResult(restoredCells[0], stage.Id, 1)
+
+			s.sendInventory(restoredCells[0], &pb.InventoryReport{Versions: []*pb.StoredVersion{result}})
+			if isDisconnected {
+				s.advanceHearing(30 * second)
+			}
+			for _, cell := range restoredCells[1:] {
+				s.sendInventory(cell, &pb.InventoryReport{})
+			}
+			s.repeatDueInventories()
+			s.execute(newFinishCommand(false))
+
+			expectEqual(t, "committed outputs", s.tasks["stage"].Checkpoint.GetOutputCount(), 0)
+			s.register(restoredCells[0], s.state.Cell(restoredCells[0]).Record.Agent)
+			s.offerResult(restoredCells[0], stage.Id, 1)
+			expectEqual(t, "is collecting", ledger.IsCollecting(s.tasks["stage"]), true)
+		})
+	}
+}
+
+func TestRestoreCommitsTheFirstOutputsOfAJobOnlyWithTheirCopies(t *testing.T) {
+	for name, test := range map[string]struct {
+		holderCount                 int
+		failsToFetch                bool
+		expectedHolders, pointCount int
+	}{
+		"one copy":                  {holderCount: 1, expectedHolders: ledger.RequiredCopies},
+		"two copies":                {holderCount: 2, expectedHolders: ledger.RequiredCopies},
+		"one copy, fetches fail":    {holderCount: 1, failsToFetch: true, pointCount: 1},
+		"two copies, a fetch fails": {holderCount: 2, failsToFetch: true, expectedHolders: 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, task := newRestoredShard(t, 1)
+			version := withAncestry(withOutputs(newStoredCheckpoint(task, 1, 1, 1), "first"), 1, nil)
+
+			for index, cell := range restoredCells {
+				inventory := &pb.InventoryReport{}
+				if index < test.holderCount {
+					inventory.Versions = []*pb.StoredVersion{version}
+				}
+				s.sendInventory(cell, inventory)
+			}
+			if test.failsToFetch {
+				s.repeatDueInventories()
+			}
+			s.completeRequestedFetches()
+
+			expectEqual(t, "holders of the checkpoint", len(s.tasks["job"].Checkpoint.GetHolders()), test.expectedHolders)
+			expectEqual(t, "point count", len(ledger.GetPoints(s.tasks["job"])), test.pointCount)
+		})
+	}
+}
+
+func TestCopyThatARestoreRequestsShowsNoSuccessOfAProducer(t *testing.T) {
 	s := newTestShard(t, len(restoredCells), 1)
-	producer := s.submit("producer", 100, minute, 10*hour, dependingOn())
+	producer := s.submit("producer", 100, minute, 10*hour, asProgram, dependingOn())
 	stage := s.submit("stage", 100, minute, 10*hour, asProgram, dependingOn("producer"))
 	s.restore(minute)
-	result := withAncestry(newStoredResult(stage, 1, 1, 1, &pb.StoredExit{}), 1, nil)
-	result.Checkpoint.Ancestry.ProducerResults = []*pb.ProducerResult{{TaskId: producer.Id}}
+	result := withProducerResult(newStoredResult(stage, 1, 1, 1, &pb.StoredExit{}), newStoredResult(producer, 1, 1, 1, nil))
 
 	s.sendInventories(nil, result)
+	s.completeRequestedFetches()
+	s.execute(newFinishCommand(false))
+
+	expectEqual(t, "whether the stage is blocked", ledger.IsBlocked(s.tasks["stage"]), true)
+	s.expectStatus("stage", pb.Status_STATUS_PENDING)
+}
+
+func TestRestoreKeepsAResultThatACellHasStoredAgainWithOneCopy(t *testing.T) {
+	s, task := newRestoredShard(t, 1)
+	result, repeated := withAncestry(newStoredResult(task, 1, 5, 1, &pb.StoredExit{}), 1, nil), newStoredResult(task, 3, 6, 1, &pb.StoredExit{})
+	repeated.Checkpoint.Ancestry = result.Checkpoint.Ancestry
+
+	s.sendInventories(result, repeated)
 	s.repeatDueInventories()
 
-	var violation error
-	if s.tasks["stage"].Status == pb.Status_STATUS_SUCCEEDED {
-		violation = errors.New("the stage has succeeded with one copy of its result")
-	}
-	require.ExpectedFailure(t, "restore-commits-sole-copy", violation)
+	s.expectStatus("job", pb.Status_STATUS_SUCCEEDED)
+	expectEqual(t, "holders of the result", len(s.tasks["job"].Checkpoint.Holders), ledger.RequiredCopies)
+}
+
+func TestReturnOfTheCellWithItsPointDoesNotStartABlockedStage(t *testing.T) {
+	s := newTestShard(t, len(restoredCells), 1)
+	producer := s.submit("producer", 100, minute, 10*hour, asProgram, onCell(restoredCells[0]), dependingOn())
+	stage := s.submit("stage", 100, minute, 10*hour, asProgram, dependingOn("producer"))
+	s.restore(minute)
+	produced := newStoredResult(producer, 1, 2, 2, &pb.StoredExit{})
+	s.offerResult(producer.Cell, producer.Id, 1)
+	point := withProducerResult(newStoredCheckpoint(stage, 1, 1, 0), produced)
+	point.Checkpoint.WorkDone = 100 * watt * 30 * second
+	s.sendInventories(newStoredCheckpoint(producer, 1, 1, 1), produced, point)
+	s.execute(newFinishCommand(true))
+
+	s.advanceHearing(30*second, restoredCells[1:]...)
+	s.register(restoredCells[0], s.state.Cell(restoredCells[0]).Record.Agent)
+	s.advanceHearing(second, restoredCells...)
+
+	s.expectStatus("stage", pb.Status_STATUS_PENDING)
+	expectEqual(t, "point count", len(ledger.GetPoints(s.tasks["stage"])), 1)
+}
+
+func TestLostUpdateOfADeadlineKeepsAJobThatHasExitedSinceTheRestore(t *testing.T) {
+	s := newTestShard(t, len(restoredCells), 1)
+	task := s.submit("job", 100, 10*second, 10*hour, func(spec *pb.Spec) { spec.EarliestStart = s.now + 5*second })
+	deadline := s.now + 40*second
+	inventory := s.loseCommands(newUpdateCommand("job", &pb.Amendment{Deadline: deadline}))
+	s.restore(second)
+	s.sendInventory(restoredCells[1], &pb.InventoryReport{})
+	s.advanceHearing(10*second, restoredCells[1])
+	s.expectStatus("job", pb.Status_STATUS_STARTED)
+	epoch := s.tasks["job"].Epoch
+	s.advanceHearing(5*second, restoredCells[1])
+	s.offerResult(restoredCells[1], task.Id, epoch)
+	s.advanceHearing(30*second, restoredCells[1])
+
+	s.sendInventory(restoredCells[0], inventory)
+	s.sendInventory(restoredCells[2], &pb.InventoryReport{})
+
+	expectEqual(t, "deadline", s.tasks["job"].Spec.Deadline, deadline)
+	expectEqual(t, "epoch", s.tasks["job"].Epoch, epoch)
+	s.expectStatus("job", pb.Status_STATUS_STARTED)
 }

@@ -22,6 +22,7 @@ func (s *testShard) sendBranches(claimed *pb.StoredVersion, copied ...*pb.Stored
 	for _, cell := range restoredCells[1:] {
 		s.sendInventory(cell, &pb.InventoryReport{Versions: copied})
 	}
+	s.completeRequestedFetches()
 }
 
 // restoreFailureAndSuccess returns the status of a job that has failed at exitDelay after the
@@ -50,13 +51,14 @@ func TestRestorePrefersASuccessToAFailureThatFollowsTheRestore(t *testing.T) {
 	expectEqual(t, "status", restoreFailureAndSuccess(t, second), pb.Status_STATUS_SUCCEEDED)
 }
 
-func TestRestorePrefersAClaimedSuccessOnlyToACheckpointWithoutOutputs(t *testing.T) {
-	for outputCount, expected := range map[uint64]pb.Status{0: pb.Status_STATUS_SUCCEEDED, 1: pb.Status_STATUS_PENDING} {
+func TestRestoreReplacesACopiedCheckpointOnlyByItsDescendant(t *testing.T) {
+	for outputCount := range uint64(2) {
 		s, task := newRestoredShard(t, 1)
 
 		s.sendBranches(asClaimed(newStoredResult(task, 2, 9, 1, &pb.StoredExit{}), nil, restoredCells[0]), withAncestry(newStoredCheckpoint(task, 1, 1, outputCount), 1, nil))
 
-		s.expectStatus("job", expected)
+		s.expectStatus("job", pb.Status_STATUS_PENDING)
+		s.expectVersion("checkpoint", s.tasks["job"].Checkpoint, 1, 1)
 	}
 }
 

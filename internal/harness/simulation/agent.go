@@ -234,6 +234,9 @@ func (a *agent) handleResponse(response *agentpb.SessionResponse) {
 func (a *agent) SendReport(number uint64, report *ledgerpb.Report) {
 	a.fleet.Logf("%s: report %d: %v", a.cell.name, number, report)
 	a.cell.shard.recordInventory(report.GetInventory())
+	if instance := report.GetJobEnd().GetInstance(); instance != nil {
+		a.cell.shard.endReporterBootIDs[versionKey{id: instance.TaskId, epoch: instance.Epoch}] = a.bootID
+	}
 	if a.session != nil {
 		a.sendRequest(&agentpb.SessionRequest{Reports: []*agentpb.NumberedReport{{Number: number, Report: proto.CloneOf(report)}}})
 	}

@@ -214,3 +214,32 @@ func TestCheckerFindsARestoredSuccessOfAJobThatNeverSucceeded(t *testing.T) {
 		expectViolation(t, checker, !hasExited)
 	}
 }
+
+// withExecution returns version as the first of the process with bootID.
+func withExecution(version *ledgerpb.Checkpoint, bootID uint64) *ledgerpb.Checkpoint {
+	version.Content.StateTree = version.Content.ResultTree
+	version.Ancestry = &ledgerpb.Ancestry{Executions: []*ledgerpb.Execution{{Epoch: version.Content.Epoch, BootId: bootID, Sequence: 1}}}
+	return version
+}
+
+// newBranches returns a checkpoint and a later version with the same outputs, which continues it only with isDescendant.
+func newBranches(isDescendant bool) (acknowledged, later *ledgerpb.Checkpoint) {
+	acknowledged, later = withExecution(newVersion(1, ""), 1), withExecution(newVersion(2, ""), 2)
+	if isDescendant {
+		later.Ancestry.AcknowledgedEpoch, later.Ancestry.AcknowledgedSequence = 1, 1
+	}
+	return acknowledged, later
+}
+
+func TestCheckerFindsARestoreThatReplacesACheckpointByAnotherBranchWithItsOutputs(t *testing.T) {
+	for _, isDescendant := range []bool{true, false} {
+		lost, task := newRunningTask(1, "job"), newRunningTask(1, "job")
+		lost.Checkpoint, task.Checkpoint = newBranches(isDescendant)
+		checker, _ := newCheckerWithTasks(task)
+		checker.lostRecords, checker.lostRevisions = map[uint64]*ledgerpb.Task{1: lost}, map[uint64][]*ledgerpb.Task{1: {lost}}
+
+		checker.checkRestoreEnd(&ledgerpb.Transaction{Settings: []*ledgerpb.Setting{{Key: ledger.ReconcilingKey}}})
+
+		expectViolation(t, checker, !isDescendant)
+	}
+}

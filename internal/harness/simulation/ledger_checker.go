@@ -21,9 +21,13 @@ import (
 type ledgerChecker struct {
 	*group
 	sequence uint64
+	// lastLostSequence ends the history that the last restore has lost.
+	lastLostSequence uint64
 	// restartedCell is the cell, if any, whose agent the last transaction has replaced.
 	restartedCell string
-	// exitBootIDs has, by task id, the agent that was registered when the ledger last learned of the job's exit.
+	// endReporterBootIDs has, for each instance, the last agent that has sent a JobEndReport. It may arrive after its successor's registration.
+	endReporterBootIDs map[versionKey]uint64
+	// exitBootIDs has, by task id, the agent from which the ledger last learned of the job's exit.
 	exitBootIDs  map[uint64]uint64
 	findDisk     func(cellName string) *cellDisk
 	time         int64
@@ -87,7 +91,8 @@ func getVersionKey(id uint64, content *ledgerpb.Content) versionKey {
 func newLedgerChecker(g *group, owners map[string]uint32) *ledgerChecker {
 	return &ledgerChecker{
 		exitBootIDs: map[uint64]uint64{}, lostFences: map[versionKey]string{},
-		exitedResults: map[string]string{}, readResults: map[versionKey]map[uint64]string{},
+		endReporterBootIDs: map[versionKey]uint64{},
+		exitedResults:      map[string]string{}, readResults: map[versionKey]map[uint64]string{},
 		allowedRequeues: map[string]int{}, cancelledAt: map[string]uint64{}, quotas: map[string]*ledgerpb.Quota{},
 		lostEnds: map[string]bool{}, openCancellations: map[string]int{}, heldRequests: map[string]bool{}, approvedRequests: map[string]bool{},
 		group: g, owners: owners, revisions: map[uint64][]*ledgerpb.Task{}, taskIDs: map[string]uint64{}, liveTasks: map[uint64]*ledgerpb.Task{},
@@ -331,7 +336,7 @@ func (l *ledgerChecker) applyTask(task *ledgerpb.Task) {
 		l.contention.observeTask(old, task)
 	}
 	if ledger.HasJobExited(task) && (!ledger.HasJobExited(old) || old.Epoch != task.Epoch) {
-		l.exitBootIDs[task.Id] = l.cells[task.Cell].GetAgent().GetBootId()
+		l.exitBootIDs[task.Id] = cmp.Or(l.endReporterBootIDs[versionKey{id: task.Id, epoch: task.Epoch}], l.cells[task.Cell].GetAgent().GetBootId())
 	}
 	l.recordInstanceEnd(old, task)
 	l.recordTask(task)

@@ -44,15 +44,17 @@ func (l *ledgerChecker) checkPoints(old, task *ledgerpb.Task) {
 }
 
 // listEpochsOfLastInstance returns the epoch of the task's last instance that has run its job, and those that were granted to it.
-// After a restore that may be a later instance of the lost history, which a fence has named.
+// After a restore that may be a later instance of the lost history, which a fence has named, or whose checkpoint the task has adopted.
 func (l *ledgerChecker) listEpochsOfLastInstance(id uint64) []uint64 {
 	var last *ledgerpb.Task
 	if revisions := l.listLastInstance(id); len(revisions) > 0 {
 		last = revisions[0]
 	}
 	for _, lost := range l.lostRevisions[id] {
-		isFenced := slices.ContainsFunc(listEpochs(lost), func(epoch uint64) bool { return l.lostFences[versionKey{id: id, epoch: epoch}] != "" })
-		if ledger.IsStarted(lost) && lost.Epoch >= last.GetEpoch() && isFenced {
+		isKnown := slices.ContainsFunc(listEpochs(lost), func(epoch uint64) bool {
+			return l.lostFences[versionKey{id: id, epoch: epoch}] != "" || epoch == l.liveTasks[id].GetCheckpoint().GetContent().GetEpoch()
+		})
+		if ledger.IsStarted(lost) && lost.Epoch >= last.GetEpoch() && isKnown {
 			last = lost
 		}
 	}

@@ -77,7 +77,7 @@ func (l *ledgerChecker) isReconciling() bool { return l.lostRecords != nil }
 
 // beginRestore keeps the first keptCount transactions, and continues them with those of a restore.
 func (l *ledgerChecker) beginRestore(keptCount int, transactions []*ledgerpb.Transaction) {
-	l.restoreCount++
+	l.restoreCount, l.lastLostSequence = l.restoreCount+1, l.sequence
 	l.lostRecords, l.lostRevisions, l.returnedHistory = map[uint64]*ledgerpb.Task{}, maps.Clone(l.revisions), &ledgerpb.InventoryReport{}
 	for requestID, id := range l.taskIDs {
 		l.lostRecords[id] = l.findTask(requestID)

@@ -93,6 +93,7 @@ func (l *ledgerChecker) checkRestoreEnd(transaction *ledgerpb.Transaction) {
 		if !l.descendsFrom(content, surviving) {
 			l.cluster.Failf("P3: the restore has lost the acknowledged checkpoint {%v}, which is on the disks of %v, of %v", surviving, l.listDisksWith(task.Id, surviving), taskSummary{task})
 		}
+		l.checkRestoredDescent(lost, surviving, task)
 		// A requeue that no cell has kept is lost, and a later one begins another count.
 		if lost != nil && lost.RequeueCount == task.RequeueCount {
 			if ledger.CompareVersions(surviving, lost.Checkpoint.GetContent()) == 0 {
@@ -106,6 +107,17 @@ func (l *ledgerChecker) checkRestoreEnd(transaction *ledgerpb.Transaction) {
 		}
 	}
 	l.lostRecords, l.returnedHistory = nil, nil
+}
+
+// checkRestoredDescent checks that task goes on from a descendant of surviving, if that is the acknowledged checkpoint of lost. Equal outputs do not show that.
+func (l *ledgerChecker) checkRestoredDescent(lost *ledgerpb.Task, surviving *ledgerpb.Content, task *ledgerpb.Task) {
+	if !ledger.HasData(surviving) || ledger.CompareVersions(surviving, lost.Checkpoint.Content) != 0 {
+		return
+	}
+	l.cluster.counters["restored descents checked"]++
+	if kept := ledger.GetResumePoint(task); kept == nil || !ledger.ContinuesCheckpoint(kept, lost.Checkpoint) {
+		l.cluster.Failf("CKP4: the restore has replaced the acknowledged checkpoint {%v} by a version that does not continue it: %v", surviving, taskSummary{task})
+	}
 }
 
 // findSurvivingCheckpoint returns the content of the checkpoint of lost, which may be nil. If rollbacks have
@@ -138,7 +150,7 @@ func (l *ledgerChecker) checkRestoredOutcome(lost, task *ledgerpb.Task) {
 	hasExited := lost.Status == ledgerpb.Status_STATUS_SUCCEEDED || lost.Status == ledgerpb.Status_STATUS_FAILED
 	hasResult := hasExited && lost.ExitCode != nil && ledger.HasData(lost.Checkpoint.GetContent()) && len(revisions) > 1 && ledger.IsNewCheckpoint(revisions[len(revisions)-2], lost)
 	hasNotice := lost.Status == ledgerpb.Status_STATUS_CANCELLED && slices.ContainsFunc(l.returnedHistory.GetNotices(), func(notice *ledgerpb.TaskNotice) bool {
-		return notice.TaskId == lost.Id && notice.Amendment == nil
+		return notice.TaskId == lost.Id && notice.Amendment == nil && notice.Sequence <= l.lastLostSequence
 	})
 	// A task without data may run to its end, or be cancelled again, before its notice arrives.
 	if !hasResult && !hasNotice || !ledger.NeedsObject(task.Spec) && !isLive(task) {

@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -102,7 +104,17 @@ func (m *Manager) listHeldVersions(task *ledgerpb.Task, listed *ledgerpb.ListedV
 			versions = append(versions, version)
 		}
 	}
-	return m.omitForeignVersions(task, versions)
+	return omitRepeatedResults(m.omitForeignVersions(task, versions))
+}
+
+// omitRepeatedResults removes from versions each unmarked result that a cell has stored again under a later epoch, if the original has more copies.
+func omitRepeatedResults(versions []*ledgerpb.ListedVersion) []*ledgerpb.ListedVersion {
+	return slices.DeleteFunc(slices.Clone(versions), func(repeated *ledgerpb.ListedVersion) bool {
+		return repeated.Exit != nil && !repeated.IsAcknowledged && slices.ContainsFunc(versions, func(original *ledgerpb.ListedVersion) bool {
+			return original.Exit != nil && countCopies(original) > countCopies(repeated) && ledger.CompareVersions(original.Checkpoint.Content, repeated.Checkpoint.Content) < 0 &&
+				proto.Equal(ledger.GetExecution(original.Checkpoint), ledger.GetExecution(repeated.Checkpoint))
+		})
+	})
 }
 
 // keepPresentHolders removes from version the holders whose cell or disk is gone, and reports whether one remains.
@@ -209,7 +221,7 @@ func haveCommonHolder(a, b *ledgerpb.ListedVersion) bool {
 }
 
 // chooseCheckpoint returns the newest of candidates, or an earlier one that has more copies and lacks no committed
-// output. It returns nil if the task has no data so far, and the version with one copy can be a recovery point.
+// output. It returns nil if the task has no data so far, and the version with one copy adds no output or was not acknowledged.
 // countUnlistedDisks returns the number of copies that an acknowledged version may have lost.
 func (m *Manager) chooseCheckpoint(task *ledgerpb.Task, candidates []*ledgerpb.ListedVersion, countUnlistedDisks func(*ledgerpb.Task, *ledgerpb.ListedVersion) uint64) *ledgerpb.ListedVersion {
 	chosen := candidates[len(candidates)-1]
@@ -220,10 +232,21 @@ func (m *Manager) chooseCheckpoint(task *ledgerpb.Task, candidates []*ledgerpb.L
 	}
 	requiredCopies, _ := m.state.CountRequiredCopies()
 	// A cancellation would discard a recovery point.
-	if countCopies(chosen) == 1 && requiredCopies > 1 && m.findCancellation(task) == nil && !ledger.HasData(task.Checkpoint.GetContent()) && m.canBePoint(chosen, task.Checkpoint) {
+	if countCopies(chosen) == 1 && requiredCopies > 1 && m.findCancellation(task) == nil && !ledger.HasData(task.Checkpoint.GetContent()) &&
+		(m.canBePoint(chosen, task.Checkpoint) || m.precedesFirstAcknowledgement(task, candidates)) {
 		return nil
 	}
 	return chosen
+}
+
+// precedesFirstAcknowledgement reports whether the inventories show that none of candidates, and none of their ancestors, was acknowledged.
+// Each has one copy, and too few disks are replaced or missing to have had the others.
+func (m *Manager) precedesFirstAcknowledgement(task *ledgerpb.Task, candidates []*ledgerpb.ListedVersion) bool {
+	return !slices.ContainsFunc(candidates, func(version *ledgerpb.ListedVersion) bool {
+		ancestry := version.Checkpoint.Ancestry
+		isReleased := version.Exit == nil && len(version.Checkpoint.Content.StateTree) == 0
+		return ancestry == nil || ancestry.AcknowledgedEpoch != 0 || isReleased || countCopies(version) > 1 || 1+m.countLostCopies(task, version) >= ledger.RequiredCopies
+	})
 }
 
 // isUnacknowledged reports whether the inventories show that version has not replaced earlier. A holder of both

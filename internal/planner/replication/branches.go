@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
@@ -16,8 +17,8 @@ func (m *Manager) omitForeignVersions(task *ledgerpb.Task, versions []*ledgerpb.
 	versions = slices.DeleteFunc(versions, func(version *ledgerpb.ListedVersion) bool {
 		checkpoint := version.Checkpoint
 		// A blocked stage copies nothing. So the producers of a copied version had succeeded, even if the restore has lost their results.
-		isCopied := version.IsAcknowledged || len(version.Holders) >= min(2, m.state.CellCount())
-		if checkpoint.Ancestry != nil && isCopied && !m.state.ContradictsProducers(checkpoint) && !m.hasCancelledProducer(checkpoint) {
+		isCopied := version.IsAcknowledged || m.countOriginalCopies(task, version) >= min(2, m.state.CellCount())
+		if checkpoint.Ancestry != nil && isCopied && !m.state.ContradictsProducers(checkpoint) && !m.willContradictProducers(checkpoint) {
 			checkpoint.Ancestry.ProducerResults = nil
 		}
 		return ledger.CompareVersions(checkpoint.Content, task.Checkpoint.GetContent()) != 0 && !m.state.MayFollow(task, task.Checkpoint, checkpoint)
@@ -31,11 +32,16 @@ func (m *Manager) omitForeignVersions(task *ledgerpb.Task, versions []*ledgerpb.
 	return kept
 }
 
-// hasCancelledProducer reports whether the restore has yet to cancel a producer from whose result version descends.
-func (m *Manager) hasCancelledProducer(version *ledgerpb.Checkpoint) bool {
+// willContradictProducers reports whether the restore has yet to cancel a producer from whose result version descends, or to collect another result of it.
+func (m *Manager) willContradictProducers(version *ledgerpb.Checkpoint) bool {
 	return slices.ContainsFunc(version.Ancestry.ProducerResults, func(read *ledgerpb.ProducerResult) bool {
 		producer := m.state.Task(read.TaskId)
-		return producer != nil && m.findCancellation(producer) != nil
+		if producer == nil {
+			return false
+		}
+		listed := decodeListedVersions(m.state.Setting(ledger.MakeListedVersionsKey(producer.Id))).Versions
+		hasOtherResult := len(listed) > 0 && isSuccess(listed[len(listed)-1].Exit) && !bytes.Equal(listed[len(listed)-1].Checkpoint.Content.ResultTree, read.ResultTree)
+		return hasOtherResult || m.findCancellation(producer) != nil
 	})
 }
 
@@ -59,19 +65,7 @@ func (m *Manager) isRefutedClaim(task *ledgerpb.Task, claimed *ledgerpb.ListedVe
 		}
 		isCopied := slices.ContainsFunc(rival.Holders, func(holder *ledgerpb.Replica) bool { return holder.Cell != cellName })
 		isRetried := isFailure(rival.Exit) && (!isClassifiable(rival) || !m.classifyResult(task, rival).IsFinal())
-		return isCopied && !isRetried && !showsAdoption(claimed, versions) && !subsumesVersion(task, claimed, rival, earlier)
-	})
-}
-
-// subsumesVersion reports whether claimed loses nothing of rival, a version of another branch, even if that was acknowledged. claimed has more work, and
-// rival has no outcome and only the outputs of a common ancestor. That is the task's checkpoint, or one of earlier with as many copies.
-func subsumesVersion(task *ledgerpb.Task, claimed, rival *ledgerpb.ListedVersion, earlier []*ledgerpb.ListedVersion) bool {
-	if showsEnd(task, rival) || !isSuccess(claimed.Exit) && claimed.Checkpoint.WorkDone <= rival.Checkpoint.WorkDone {
-		return false
-	}
-	return rival.Checkpoint.OutputCount == task.Checkpoint.GetOutputCount() || slices.ContainsFunc(earlier, func(ancestor *ledgerpb.ListedVersion) bool {
-		return ancestor.Checkpoint.OutputCount == rival.Checkpoint.OutputCount && countCopies(ancestor) >= countCopies(rival) &&
-			ledger.ContinuesVersion(rival.Checkpoint, ancestor.Checkpoint) && ledger.ContinuesVersion(claimed.Checkpoint, ancestor.Checkpoint)
+		return isCopied && !isRetried && !showsAdoption(claimed, versions)
 	})
 }
 

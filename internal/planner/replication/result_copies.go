@@ -13,7 +13,7 @@ import (
 
 // A restored task does not adopt a result, or a version with new outputs, that has fewer copies than its checkpoint. So that no such
 // version is discarded, the checkpoint's holders are asked, once, to fetch it and repeat their inventories. Both kinds are called results here.
-// The only copy of a stage that has begun on board gets new holders in the same way.
+// A version that the task would commit with too few copies, or whose task has no checkpoint, gets new holders in the same way.
 
 // requestResultCopies makes those requests, and returns the cells that have got one.
 func (m *Manager) requestResultCopies(now int64) (fetchingCells []string, err error) {
@@ -46,14 +46,14 @@ func (m *Manager) requestResultCopies(now int64) (fetchingCells []string, err er
 	return slices.Compact(fetchingCells), nil
 }
 
-// findUncopiedResult returns the newest version if it is one that the task would discard, and the holders of its checkpoint
-// that lack it. It returns no holders if a cell that the copy needs is disconnected or has no storage.
+// findUncopiedResult returns the newest version if the task would discard it or commit it with too few copies, and the cells
+// that should fetch it. It returns no cells if one that the copy needs is disconnected or has no storage.
 func (m *Manager) findUncopiedResult(now int64, task *ledgerpb.Task, listed *ledgerpb.ListedVersions) (*ledgerpb.ListedVersion, []*ledgerpb.Replica) {
 	// A stage that has begun on board is copied only once its producers have committed, and is no candidate until then.
 	if count := len(listed.Versions); count > 0 {
 		last := listed.Versions[count-1]
 		if len(last.Checkpoint.Ancestry.GetProducerResults()) > 0 && ledger.IsBlocked(task) && m.keepPresentHolders(last) && countCopies(last) == 1 {
-			return last, m.chooseFirstHolders(now, m.editObject(0, task), last)
+			return last, m.chooseNewHolders(now, task, last)
 		}
 	}
 	candidates, final := m.listCandidates(task, m.listHeldVersions(task, listed))
@@ -62,15 +62,20 @@ func (m *Manager) findUncopiedResult(now int64, task *ledgerpb.Task, listed *led
 	}
 	// A copy is better than the adoption of a single one, however many disks were replaced.
 	result, chosen := candidates[len(candidates)-1], m.chooseCheckpoint(task, candidates, func(*ledgerpb.Task, *ledgerpb.ListedVersion) uint64 { return 1 })
-	if result == chosen || m.canBePoint(result, chosen.GetCheckpoint()) {
+	switch {
+	case result != chosen && m.canBePoint(result, chosen.GetCheckpoint()):
 		return nil, nil
+	case result == chosen && (result.Checkpoint.Ancestry == nil || ledger.CompareVersions(result.Checkpoint.Content, task.Checkpoint.GetContent()) == 0):
+		return nil, nil
+	case result == chosen || chosen == nil:
+		return result, m.chooseNewHolders(now, task, result)
 	}
 	object := m.editObject(0, task)
 	isUnusable := func(holder *ledgerpb.Replica) bool {
 		return !lifecycle.IsConnected(m.state, holder.Cell) ||
 			ledger.FindReplica(object, holder.Cell) == nil && object.ReservedBytes > m.state.Cell(holder.Cell).GetVacancy().Get(timeline.Storage)
 	}
-	if len(chosen.GetCheckpoint().GetContent().GetStateTree()) == 0 || slices.ContainsFunc(slices.Concat(result.Holders, chosen.Holders), isUnusable) {
+	if len(chosen.Checkpoint.Content.StateTree) == 0 || slices.ContainsFunc(slices.Concat(result.Holders, chosen.Holders), isUnusable) {
 		return nil, nil
 	}
 	return result, slices.DeleteFunc(slices.Clone(chosen.Holders), func(holder *ledgerpb.Replica) bool {
@@ -78,17 +83,25 @@ func (m *Manager) findUncopiedResult(now int64, task *ledgerpb.Task, listed *led
 	})
 }
 
-// chooseFirstHolders returns the connected cells that should fetch result, whose only copy the task would otherwise commit. It edits object.
-func (m *Manager) chooseFirstHolders(now int64, object *ledgerpb.Object, result *ledgerpb.ListedVersion) []*ledgerpb.Replica {
-	source := result.Holders[0].Cell
-	if !lifecycle.IsConnected(m.state, source) {
+// chooseNewHolders returns the connected cells that should fetch result, so that it has the copies of an acknowledged version.
+func (m *Manager) chooseNewHolders(now int64, task *ledgerpb.Task, result *ledgerpb.ListedVersion) []*ledgerpb.Replica {
+	if !slices.ContainsFunc(result.Holders, func(holder *ledgerpb.Replica) bool { return lifecycle.IsConnected(m.state, holder.Cell) }) {
 		return nil
 	}
-	m.DesignateReplica(object, m.state.Cell(source).Record)
+	object := m.editObject(0, task)
+	object.Replicas = slices.Clone(result.Holders)
 	m.addMissingReplicas(now, object, nil, "")
-	return slices.DeleteFunc(slices.Clone(object.Replicas), func(replica *ledgerpb.Replica) bool {
-		return replica.Cell == source || replica.Retiring || !lifecycle.IsConnected(m.state, replica.Cell)
-	})
+	return slices.DeleteFunc(object.Replicas[len(result.Holders):], func(replica *ledgerpb.Replica) bool { return !lifecycle.IsConnected(m.state, replica.Cell) })
+}
+
+// countOriginalCopies counts the holders of version, a version of task, that have not fetched it for the restore.
+func (m *Manager) countOriginalCopies(task *ledgerpb.Task, version *ledgerpb.ListedVersion) (count int) {
+	for _, holder := range version.Holders {
+		if ledger.CompareVersions(ledger.FindReplica(m.state.Object(task.Id), holder.Cell).GetFetchingResult(), version.Checkpoint.Content) != 0 {
+			count++
+		}
+	}
+	return count
 }
 
 func hasResultRequest(object *ledgerpb.Object) bool {
