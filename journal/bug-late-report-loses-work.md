@@ -62,6 +62,7 @@ It now judges what follows that instance, as it did for a partner's.
 
 - The same, if the partner reports first. Its claim would have to wait for the source, which is usually dead, so every handoff would lose 8 s of power at contact, or a whole short contact.
   Taking the source's result after the adoption does not work either: the adoption records the point of the handoff, which that result does not continue.
+  The restarted source [now asks its partner](bug-returned-work-is-discarded.md#two-instances), so this remains only if the partner does not answer.
 - Fleet 87001292. A second process takes a cell's identity in a gap, and its job restarts. The first process then offers its result to the partner, which had reported nothing.
   The ledger would have to take the result of an epoch after a later one has started, which P3 forbids. Delaying the restart has no bound, since nothing shows that the first process still runs.
 

@@ -42,7 +42,7 @@ came before its first waiting task was urgent, so it was rejected without having
 
 ## At de06f548
 
-1,000 seeds of each workload, from 106000000. Fleet, Eviction and Save passed. None of these was traced; the first four are the expected failures of `returned-work-is-discarded`.
+1,000 seeds of each workload, from 106000000. Fleet, Eviction and Save passed. The first four were [traced and fixed later](bug-returned-work-is-discarded.md).
 
 | Workload | Seed | Violation |
 | --- | --- | --- |

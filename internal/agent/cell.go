@@ -42,6 +42,8 @@ type cell struct {
 	measurements sync.Map
 	// session is set before the first update arrives, and so before any report. A stored schedule runs without it.
 	session *session
+	// storedAddresses is StoredSchedule.partner_addresses of the previous process, and immutable.
+	storedAddresses map[string]string
 	// pendingDraw and isDrawPending are guarded by the sensor's mutex.
 	pendingDraw   core.Draw
 	isDrawPending bool
@@ -102,7 +104,7 @@ func newCell(a *agent, name, platform string, exits []*ledgerpb.ExitReport) (*ce
 		config.StoredObjects = append(config.StoredObjects, uint64(id))
 	}
 	stored, clockOffset := c.loadSchedule()
-	config.Schedule = stored.GetSchedule()
+	config.Schedule, c.storedAddresses = stored.GetSchedule(), stored.GetPartnerAddresses()
 	maps.Copy(c.inputSources, stored.GetInputSources())
 	c.core = core.NewCell(config, c)
 	c.core.SetClockOffset(clockOffset)

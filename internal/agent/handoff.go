@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -12,8 +13,18 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 )
 
+// inquiryTimeout is for how long a silent partner delays the resumption of a job after a reset.
+const inquiryTimeout = 500 * time.Millisecond
+
 // offerHandoff implements core.OperationOffer.
 func (c *cell) offerHandoff(ctx context.Context, operation *core.Operation) error {
+	partner := checkpoint.Peer{Name: ledger.GetPartner(operation.Task)}
+	if operation.Offer.Inquiry != nil {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, inquiryTimeout)
+		defer cancel()
+		partner.Address = c.storedAddresses[partner.Name]
+	}
 	c.mutex.Lock()
 	inputSources := proto.CloneOf(c.inputSources[operation.ID])
 	c.mutex.Unlock()
@@ -24,7 +35,7 @@ func (c *cell) offerHandoff(ctx context.Context, operation *core.Operation) erro
 	if err != nil {
 		return err
 	}
-	return c.transport.OfferHandoff(ctx, checkpoint.Peer{Name: ledger.GetPartner(operation.Task)}, checkpoint.ObjectID(operation.ID), encoded)
+	return c.transport.OfferHandoff(ctx, partner, checkpoint.ObjectID(operation.ID), encoded)
 }
 
 // acceptHandoff implements checkpoint.TransportConfig.AcceptHandoff.

@@ -12,6 +12,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
 	"github.com/kobalt-orbital/umbra/internal/base/durable"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 )
 
 // scheduleFileName has an agentpb.StoredSchedule, in the format of writeDigestedFile.
@@ -29,11 +30,27 @@ func (c *cell) storeSchedule(operation *core.Operation) error {
 	}
 	encoded, err := proto.Marshal(&agentpb.StoredSchedule{
 		Schedule: operation.Schedule, LedgerTime: operation.LedgerTime, WallTime: time.Now().UnixMilli(), InputSources: inputSources, CachedInputs: c.inputCache.ListEntries(),
+		PartnerAddresses: c.listPartnerAddresses(operation.Schedule),
 	})
 	if err := errors.Join(err, c.agent.Disk.CheckWrite(), durable.CreateDirectory(c.directory)); err != nil {
 		return err
 	}
 	return writeDigestedFile(path, encoded)
+}
+
+// listPartnerAddresses returns the value of StoredSchedule.partner_addresses for schedule.
+func (c *cell) listPartnerAddresses(schedule *agentpb.ScheduleUpdate) map[string]string {
+	s, err := c.getDialedSession()
+	if err != nil {
+		return c.storedAddresses
+	}
+	addresses := map[string]string{}
+	for _, task := range schedule.Tasks {
+		if address, isKnown := s.addresses.Load(ledger.GetPartner(task)); isKnown {
+			addresses[ledger.GetPartner(task)] = address.(string)
+		}
+	}
+	return addresses
 }
 
 // loadSchedule returns the schedule that the previous process has stored, or nil, and the offset of the ledger's time from the agent's.

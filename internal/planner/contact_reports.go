@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
@@ -9,6 +10,23 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/planner/gaps"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
+
+// refuseOutdatedReport returns the refusal of a version, an end or a failure of a dispatched instance that a gap has delayed, or nil.
+// A later process may have continued the job from an earlier state, and the report would void that work. A process that
+// still has the instance repeats the report after its ContactReport. A success is taken, since no other branch has more work.
+func (p *Planner) refuseOutdatedReport(report *ledgerpb.Report) *ledgerpb.Result {
+	instance := cmp.Or(report.GetCheckpoint().GetInstance(), report.GetJobEnd().GetInstance())
+	if exit := report.GetExit(); exit != nil && !lifecycle.IsSuccess(exit) {
+		instance = exit.Instance
+	}
+	if instance == nil || !p.liveness.AwaitsContactReport(report.Cell) {
+		return nil
+	}
+	if task := p.state.Task(instance.TaskId); ledger.GetDispatch(task) == nil || task.Epoch != instance.Epoch {
+		return nil
+	}
+	return commit.Refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "cell %q has yet to report what followed epoch=%d of task %d out of contact", report.Cell, instance.Epoch, instance.TaskId)
+}
 
 // recordContact applies what the named cell has done out of contact. The claims come last, since they may need the
 // memory of a job that has ended. The agent repeats a claim that its schedule shows as undecided.

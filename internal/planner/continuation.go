@@ -5,6 +5,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/liveness"
 	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 )
 
@@ -92,9 +93,11 @@ func (p *Planner) retryOnOwnCell(now int64, old *ledgerpb.Task) bool {
 
 // rejectIfDeadlineUnreachable rejects task, a new record of a started task, if it is so far behind that it cannot
 // finish at full power. A program, or a job that may overrun, keeps its reservation, because it may need less than its duration.
+// So does a job whose cell's reports are seconds late, since the estimate of its work then omits that time.
 func (p *Planner) rejectIfDeadlineUnreachable(now int64, task *ledgerpb.Task) bool {
 	neededTime, availableTime := lifecycle.ComputeRemainingWork(now, task)/task.Spec.Power, max(0, task.Spec.Deadline-now)
-	if task.Spec.Exec != nil || task.Spec.MayOverrun || neededTime <= availableTime+lifecycle.MaxWorkError || lifecycle.GetReservationEnd(task) <= now || !lifecycle.IsConnected(p.state, task.Cell) {
+	if task.Spec.Exec != nil || task.Spec.MayOverrun || neededTime <= availableTime+lifecycle.MaxWorkError || lifecycle.GetReservationEnd(task) <= now ||
+		!lifecycle.IsConnected(p.state, task.Cell) || !p.liveness.HasAcknowledged(now, task.Cell, now-liveness.UnreachableTimeout) {
 		return false
 	}
 	p.rejectExpired(now, task, lifecycle.NewCause(umbrav1.ReasonCode_REASON_CODE_DEADLINE_UNREACHABLE, umbrav1.Resource_RESOURCE_TIME, neededTime, availableTime))

@@ -282,6 +282,29 @@ func TestTaskOfAPlatformThatIsLostAfterAGapWaitsForItsPoint(t *testing.T) {
 	}
 }
 
+func TestLateProgressReportRejectsNoRunningJob(t *testing.T) {
+	for lag, isRejected := range map[int64]bool{0: true, 19 * second: false} {
+		d := newDataPlane(t, 2, 2)
+		id := d.submit("p0-c0", func(spec *pb.Spec) {
+			spec.Duration, spec.MaxDuration, spec.Deadline = 20*second, 20*second, d.now+40*second
+		})
+		reportProgress := func(workTime, time int64) {
+			progress := &pb.ProgressReport{Instance: &pb.Instance{TaskId: id, Epoch: 1}, WorkDone: 1e5 * workTime, Time: time}
+			d.report(&pb.Report{Cell: "p0-c0", Kind: &pb.Report_Progress{Progress: progress}}, pb.Refusal_REFUSAL_NONE)
+		}
+		d.advance(25 * second)
+		d.planner.RecordLinkStatus(d.now, "p0-c0", liveness.LinkStatus{Allowance: 2 * second, Lag: lag})
+
+		reportProgress(0, d.now-20*second) // The task gets a new profile, which lacks the time since then.
+		reportProgress(second, d.now-lag)
+		d.advance(2 * second)
+
+		if task := d.state.Task(id); (task == nil) != isRejected {
+			t.Errorf("lag=%d: task = %v, expected a rejection: %t", lag, task, isRejected)
+		}
+	}
+}
+
 func TestRejectionAwaitsAnExitThatASlowLinkMayBeCarrying(t *testing.T) {
 	for name, test := range map[string]struct {
 		link               liveness.LinkStatus

@@ -456,3 +456,22 @@ func TestResultCommitsWhenItsRemoteHolderReportsItDuringTheGapOfItsCell(t *testi
 	}
 	require.ExpectedFailure(t, "result-waits-an-orbit", violation)
 }
+
+func TestRejectionAwaitsTheResultOfAClaimThatHasWaitedForThePartner(t *testing.T) {
+	g := newGapTest(t, 2, func(spec *pb.Spec) {
+		spec.Duration, spec.MaxDuration, spec.Deadline = 60*second, 60*second, spec.Deadline-10*hour+125*second
+	})
+	g.hasManualStops = true
+	g.advance(19 * second)
+	g.silencePlatform("p0")
+	g.publishSafetyShare("p0-c0")
+	g.endGap()
+	result := g.newResetClaim()
+	result.HasJobEnded, result.HasSucceeded = true, true
+	g.returnCell("p0-c0", &pb.ContactReport{Claims: []*pb.ClaimReport{result}})
+	g.returnCell(g.getPartner(), &pb.ContactReport{})
+
+	g.advance(2 * second)
+
+	g.expectCollectingFrom("p0-c0")
+}

@@ -52,6 +52,64 @@ func TestPartnerDeliversAResultThatItsSourceHasLost(t *testing.T) {
 	g.expectCollectingFrom(g.getPartner())
 }
 
+func TestRevokedPartnerOfAnEndedJobIsKeptUntilItHasReported(t *testing.T) {
+	g := newGapTest(t, 2, expiresInGap)
+	dispatched, claim := g.returnWithOfferedResult()
+	g.setDraining(g.getPartner(), true)
+	g.returnCell("p0-c0", &pb.ContactReport{Ended: []*pb.Instance{dispatched}})
+	g.advance(4 * second)
+
+	g.report(&pb.Report{Cell: "p0-c0", Kind: &pb.Report_Exit{Exit: &pb.ExitReport{Instance: dispatched, Interrupted: true}}}, pb.Refusal_REFUSAL_NONE)
+	g.returnCell(g.getPartner(), &pb.ContactReport{Ended: []*pb.Instance{{TaskId: dispatched.TaskId, Epoch: claim.Claim.Epoch}}})
+
+	g.expectCollectingFrom(g.getPartner())
+}
+
+// endJobInContact has the job end before the gap, and returns its instance.
+func (g *gapTest) endJobInContact() *pb.Instance {
+	instance := &pb.Instance{TaskId: g.dispatched.Id, Epoch: 1}
+	g.report(&pb.Report{Cell: "p0-c0", Kind: &pb.Report_JobEnd{JobEnd: &pb.JobEndReport{Instance: instance}}}, pb.Refusal_REFUSAL_NONE)
+	return instance
+}
+
+func TestPartnerInContactIsAskedIfTheSourceReportsItsResultAsLost(t *testing.T) {
+	g := newGapTest(t, 2)
+
+	g.report(&pb.Report{Cell: "p0-c0", Kind: &pb.Report_Exit{Exit: &pb.ExitReport{Instance: g.endJobInContact(), Interrupted: true}}}, pb.Refusal_REFUSAL_NONE)
+
+	g.expectCollectingFrom(g.getPartner())
+	g.reportMissingResult()
+	g.advance(5 * second)
+	if task := g.getTask(); !ledger.IsStarted(task) || ledger.IsCollecting(task) {
+		t.Errorf("task = %v, expected an instance that runs the job again", task)
+	}
+}
+
+func TestRestartAwaitsTheClaimOfAResultThatAFencedSourceHasJustOffered(t *testing.T) {
+	g := newGapTest(t, 2)
+	g.endJobInContact()
+
+	g.quarantineHolder("p0-c0")
+	g.fenceCell("p0-c0")
+	g.advance(second)
+	g.offerResult(g.getPartner(), &pb.Instance{TaskId: g.dispatched.Id, Epoch: 3})
+
+	g.expectCollectingFrom(g.getPartner())
+}
+
+func TestTaskOfAFencedSourceRestartsIfItsPartnerClaimsNoResult(t *testing.T) {
+	g := newGapTest(t, 2)
+	g.endJobInContact()
+
+	g.quarantineHolder("p0-c0")
+	g.fenceCell("p0-c0")
+	g.advance(5 * second)
+
+	if task := g.getTask(); !ledger.IsStarted(task) || ledger.IsCollecting(task) {
+		t.Errorf("task = %v, expected an instance that runs the job again", task)
+	}
+}
+
 func TestPartnerIsAwaitedIfTheSourceReportsItsResultAsLost(t *testing.T) {
 	g := newGapTest(t, 2, expiresInGap)
 	dispatched, _ := g.returnWithOfferedResult()

@@ -27,6 +27,8 @@ func (p *Planner) ReplacePartner(now int64, id uint64) (isPending bool) {
 		gaps.EditDispatch(task).PartnerRevokedAt = now
 	case !p.liveness.HasAcknowledged(now, old.Cell, dispatch.PartnerRevokedAt+scheduleDelay):
 		return true
+	case ledger.HasJobExited(old) && p.liveness.AwaitsReport(now, dispatch.Partner):
+		return true // The offer of a result needs no release, so only the partner can tell whether it has taken one.
 	default:
 		dispatch = gaps.EditDispatch(task)
 		if dispatch.Partner, dispatch.PartnerRevokedAt = "", 0; task.Phase == ledger.PhaseActive {

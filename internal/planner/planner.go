@@ -316,6 +316,9 @@ func (p *Planner) executeCommand(now int64, command *ledgerpb.Command) *ledgerpb
 
 // executeReport runs the report of an agent, which is nil for a command of an unknown kind.
 func (p *Planner) executeReport(now int64, report *ledgerpb.Report) *ledgerpb.Result {
+	if refusal := p.refuseOutdatedReport(report); refusal != nil {
+		return refusal
+	}
 	switch kind := report.GetKind().(type) {
 	case *ledgerpb.Report_Progress:
 		return p.recordProgress(now, report.Cell, kind.Progress)

@@ -110,10 +110,6 @@ func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitRe
 	if class == lifecycle.ExitRevoked {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_CONFLICT, "task %d has a higher limit than the one at which epoch=%d timed out", old.Id, old.Epoch)
 	}
-	if class != lifecycle.ExitSucceeded && ledger.GetDispatch(old) != nil && p.liveness.AwaitsNewAgent(cellName) {
-		// The new process reports the exit too, unless its disk has lost that, and it has continued the job.
-		return commit.Refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "cell %q has a new agent, which has not yet reported on epoch=%d of task %d", cellName, old.Epoch, old.Id)
-	}
 	gaps.RecordStart(task, min(now, cmp.Or(report.ExitedAt, now)), task.WorkDone/task.Spec.Power)
 	transaction := p.committer.NewTransaction(now, task)
 	status, isExcused := ledgerpb.Status_STATUS_SUCCEEDED, class == lifecycle.ExitExcused

@@ -23,6 +23,9 @@ func (p *Planner) completeStop(now int64, cellName string, report *ledgerpb.Stop
 	}
 	task := lifecycle.CopyTask(old)
 	task.Phase = ledger.PhaseActive
+	if workDone := min(report.WorkDone, maxWork); workDone > ledger.EstimateWorkDone(task, now) && !ledger.IsEvicted(old) {
+		task.WorkDone, task.WorkTime = workDone, now
+	}
 	p.decideStoppedTask(now, task, preemption.GetClaim(old).Report, ledger.IsEvicted(old))
 	return p.committer.CommitResult(p.committer.NewTransaction(now, task), commit.EmptyResult)
 }

@@ -120,6 +120,25 @@ func TestConfirmedStopEndsTheInstance(t *testing.T) {
 	}
 }
 
+func TestJobThatHasWorkedOutOfContactIsNotRejectedByItsEstimate(t *testing.T) {
+	d := newConfirmingDataPlane(t)
+	id := d.submitStoppableProgram(20*second, false)
+	cutAllPower(d, id)
+	d.advance(21 * second)
+	if task := d.state.Task(id); !ledger.IsStopping(task) {
+		t.Fatalf("task = %v, expected a pending stop at its latest start", task)
+	}
+
+	report := &pb.StopReport{Instance: &pb.Instance{TaskId: id, Epoch: 1}, WorkDone: 1e5 * 20 * second}
+	d.report(&pb.Report{Cell: "p0-c0", Kind: &pb.Report_Stop{Stop: report}}, pb.Refusal_REFUSAL_NONE)
+	d.publish("p0-c0", false)
+	d.advance(2 * second)
+
+	if task := d.state.Task(id); task.GetEpoch() != 1 || len(task.Reservation) == 0 {
+		t.Errorf("task = %v, expected its instance to continue", task)
+	}
+}
+
 func TestJobThatForbidsSuspensionDoesNotResumeFromAPendingStop(t *testing.T) {
 	d := newConfirmingDataPlane(t)
 	id := d.submitStoppableProgram(hour, true)

@@ -45,6 +45,23 @@ func TestStageOnASilentPlatformStaysBehindItsFinishedProducer(t *testing.T) {
 	expectEqual(t, "epoch of the stage", s.tasks["stage1"].Epoch, stage.Epoch)
 }
 
+func TestStageOnAQuarantinedCellStaysBehindItsProducer(t *testing.T) {
+	s := newShardBeforeGap(t)
+	s.hasManualExits, s.hasManualStops = true, true
+	s.submitChain("stage", 2, 100, 30*second, hour, func(spec *pb.Spec) { spec.StateBytes = 1e6 })
+	s.advance(16 * second)
+	stage := s.tasks["stage1"]
+	expectEqual(t, "producers of the stage", len(ledger.GetProducers(stage)), 1)
+	for _, cell := range []string{"p1-c0", "p2-c0"} {
+		s.register(cell, &pb.Agent{DiskId: 1, BootId: 1, StorageBytes: 1 << 40, MemoryBytes: 1 << 30})
+	}
+
+	s.execute(&pb.Command{Kind: &pb.Command_Report{Report: &pb.Report{Cell: "p0-c0", Kind: &pb.Report_Disk{Disk: &pb.DiskReport{Fault: "no space"}}}}})
+	s.advance(3 * second)
+
+	expectEqual(t, "epoch of the stage", s.tasks["stage1"].Epoch, stage.Epoch)
+}
+
 func TestTaskThatIsSubmittedDuringARestoreAwaitsItsSilentCell(t *testing.T) {
 	s := newTestShard(t, 2, 1)
 	s.restore(minute)

@@ -30,10 +30,12 @@ type StoredSchedule struct {
 	LedgerTime int64 `protobuf:"varint,2,opt,name=ledger_time,json=ledgerTime,proto3" json:"ledger_time,omitempty"`
 	WallTime   int64 `protobuf:"varint,3,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	// By task id.
-	InputSources  map[uint64]*InputSources `protobuf:"bytes,4,rep,name=input_sources,json=inputSources,proto3" json:"input_sources,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	CachedInputs  []*CachedInput           `protobuf:"bytes,5,rep,name=cached_inputs,json=cachedInputs,proto3" json:"cached_inputs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	InputSources map[uint64]*InputSources `protobuf:"bytes,4,rep,name=input_sources,json=inputSources,proto3" json:"input_sources,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	CachedInputs []*CachedInput           `protobuf:"bytes,5,rep,name=cached_inputs,json=cachedInputs,proto3" json:"cached_inputs,omitempty"`
+	// The transfer addresses of the tasks' partners, by cell name.
+	PartnerAddresses map[string]string `protobuf:"bytes,6,rep,name=partner_addresses,json=partnerAddresses,proto3" json:"partner_addresses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StoredSchedule) Reset() {
@@ -97,6 +99,13 @@ func (x *StoredSchedule) GetInputSources() map[uint64]*InputSources {
 func (x *StoredSchedule) GetCachedInputs() []*CachedInput {
 	if x != nil {
 		return x.CachedInputs
+	}
+	return nil
+}
+
+func (x *StoredSchedule) GetPartnerAddresses() map[string]string {
+	if x != nil {
+		return x.PartnerAddresses
 	}
 	return nil
 }
@@ -289,17 +298,21 @@ var File_agent_agentpb_stored_schedule_proto protoreflect.FileDescriptor
 
 const file_agent_agentpb_stored_schedule_proto_rawDesc = "" +
 	"\n" +
-	"#agent/agentpb/stored_schedule.proto\x12\vumbra.agent\x1a\x19agent/agentpb/agent.proto\x1a\x19agent/agentpb/input.proto\x1a\x1cledger/ledgerpb/report.proto\"\xf6\x02\n" +
+	"#agent/agentpb/stored_schedule.proto\x12\vumbra.agent\x1a\x19agent/agentpb/agent.proto\x1a\x19agent/agentpb/input.proto\x1a\x1cledger/ledgerpb/report.proto\"\x9b\x04\n" +
 	"\x0eStoredSchedule\x127\n" +
 	"\bschedule\x18\x01 \x01(\v2\x1b.umbra.agent.ScheduleUpdateR\bschedule\x12\x1f\n" +
 	"\vledger_time\x18\x02 \x01(\x03R\n" +
 	"ledgerTime\x12\x1b\n" +
 	"\twall_time\x18\x03 \x01(\x03R\bwallTime\x12R\n" +
 	"\rinput_sources\x18\x04 \x03(\v2-.umbra.agent.StoredSchedule.InputSourcesEntryR\finputSources\x12=\n" +
-	"\rcached_inputs\x18\x05 \x03(\v2\x18.umbra.agent.CachedInputR\fcachedInputs\x1aZ\n" +
+	"\rcached_inputs\x18\x05 \x03(\v2\x18.umbra.agent.CachedInputR\fcachedInputs\x12^\n" +
+	"\x11partner_addresses\x18\x06 \x03(\v21.umbra.agent.StoredSchedule.PartnerAddressesEntryR\x10partnerAddresses\x1aZ\n" +
 	"\x11InputSourcesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12/\n" +
-	"\x05value\x18\x02 \x01(\v2\x19.umbra.agent.InputSourcesR\x05value:\x028\x01\"B\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.umbra.agent.InputSourcesR\x05value:\x028\x01\x1aC\n" +
+	"\x15PartnerAddressesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"B\n" +
 	"\fInputSources\x122\n" +
 	"\asources\x18\x01 \x03(\v2\x18.umbra.agent.InputSourceR\asources\"\xc5\x01\n" +
 	"\vCachedInput\x12\x10\n" +
@@ -326,30 +339,32 @@ func file_agent_agentpb_stored_schedule_proto_rawDescGZIP() []byte {
 	return file_agent_agentpb_stored_schedule_proto_rawDescData
 }
 
-var file_agent_agentpb_stored_schedule_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_agent_agentpb_stored_schedule_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_agent_agentpb_stored_schedule_proto_goTypes = []any{
 	(*StoredSchedule)(nil),        // 0: umbra.agent.StoredSchedule
 	(*InputSources)(nil),          // 1: umbra.agent.InputSources
 	(*CachedInput)(nil),           // 2: umbra.agent.CachedInput
 	(*PeerOffer)(nil),             // 3: umbra.agent.PeerOffer
 	nil,                           // 4: umbra.agent.StoredSchedule.InputSourcesEntry
-	(*ScheduleUpdate)(nil),        // 5: umbra.agent.ScheduleUpdate
-	(*InputSource)(nil),           // 6: umbra.agent.InputSource
-	(*ledgerpb.HandoffOffer)(nil), // 7: umbra.ledger.HandoffOffer
+	nil,                           // 5: umbra.agent.StoredSchedule.PartnerAddressesEntry
+	(*ScheduleUpdate)(nil),        // 6: umbra.agent.ScheduleUpdate
+	(*InputSource)(nil),           // 7: umbra.agent.InputSource
+	(*ledgerpb.HandoffOffer)(nil), // 8: umbra.ledger.HandoffOffer
 }
 var file_agent_agentpb_stored_schedule_proto_depIdxs = []int32{
-	5, // 0: umbra.agent.StoredSchedule.schedule:type_name -> umbra.agent.ScheduleUpdate
+	6, // 0: umbra.agent.StoredSchedule.schedule:type_name -> umbra.agent.ScheduleUpdate
 	4, // 1: umbra.agent.StoredSchedule.input_sources:type_name -> umbra.agent.StoredSchedule.InputSourcesEntry
 	2, // 2: umbra.agent.StoredSchedule.cached_inputs:type_name -> umbra.agent.CachedInput
-	6, // 3: umbra.agent.InputSources.sources:type_name -> umbra.agent.InputSource
-	7, // 4: umbra.agent.PeerOffer.offer:type_name -> umbra.ledger.HandoffOffer
-	1, // 5: umbra.agent.PeerOffer.input_sources:type_name -> umbra.agent.InputSources
-	1, // 6: umbra.agent.StoredSchedule.InputSourcesEntry.value:type_name -> umbra.agent.InputSources
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	5, // 3: umbra.agent.StoredSchedule.partner_addresses:type_name -> umbra.agent.StoredSchedule.PartnerAddressesEntry
+	7, // 4: umbra.agent.InputSources.sources:type_name -> umbra.agent.InputSource
+	8, // 5: umbra.agent.PeerOffer.offer:type_name -> umbra.ledger.HandoffOffer
+	1, // 6: umbra.agent.PeerOffer.input_sources:type_name -> umbra.agent.InputSources
+	1, // 7: umbra.agent.StoredSchedule.InputSourcesEntry.value:type_name -> umbra.agent.InputSources
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_agent_agentpb_stored_schedule_proto_init() }
@@ -365,7 +380,7 @@ func file_agent_agentpb_stored_schedule_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_agent_agentpb_stored_schedule_proto_rawDesc), len(file_agent_agentpb_stored_schedule_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -72,7 +72,7 @@ func TestResultNamesItsClaimUnlessThatWasAdopted(t *testing.T) {
 		task.Spec.Exec, schedule.Tasks[0].Spec.Exec = &umbrav1.ExecJob{}, &umbrav1.ExecJob{}
 		h := newDisconnectedHarness(t, core.Config{BootID: 7, Schedule: schedule})
 		h.elapse(second)
-		h.complete(core.OperationSync, core.Result{})
+		h.completeClaim()
 		h.complete(core.OperationStart, core.Result{})
 		h.cell.NotifyEnd(h.now, 1, 2)
 

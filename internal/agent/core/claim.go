@@ -20,6 +20,8 @@ type claim struct {
 	mayRun bool
 	// offered is the source's record in a handoff, on both of its cells. The source clears it once the partner has answered.
 	offered *ledgerpb.Task
+	// needsInquiry is set for a claim after a reset, until the partner has answered whether it has the job, or has failed to.
+	needsInquiry bool
 
 	isSaved, isDecided bool
 	retry              backoff
@@ -89,9 +91,31 @@ func (c *Cell) releaseLostInstance(j *job) bool {
 	if j.claim != nil || !c.isOwner(j) || !ledger.GetDispatch(j.task).GetAwaitsPartner() || j.phase == phaseExited && c.isCurrent(j) {
 		return false
 	}
-	j.claim = &claim{Claim: &ledgerpb.Claim{Dispatched: &ledgerpb.Instance{TaskId: j.id, Epoch: j.task.Epoch}}, isSaved: true}
+	j.claim = newLostRelease(&ledgerpb.Instance{TaskId: j.id, Epoch: j.task.Epoch})
 	c.advanceClaim(j)
 	return true
+}
+
+// newLostRelease returns the release of a dispatched instance that this process does not have.
+func newLostRelease(dispatched *ledgerpb.Instance) *claim {
+	return &claim{Claim: &ledgerpb.Claim{Dispatched: dispatched}, isSaved: true}
+}
+
+// startInquiry asks the partner whether it has the job, unless an operation is in progress. A disk that was
+// rolled back has lost the release of a handoff, and only one of two instances could keep its work.
+func (c *Cell) startInquiry(j *job) {
+	if j.operation == nil {
+		c.startJobOperation(j, &Operation{Kind: OperationOffer, Task: j.record, Claim: j.claim.Claim, Offer: &ledgerpb.HandoffOffer{Inquiry: j.claim.Dispatched}})
+	}
+}
+
+// completeInquiry replaces the job's claim with a release if its partner has the job. The planner decides a claim that was reported meanwhile.
+func (c *Cell) completeInquiry(j *job, hasPartnerJob bool) {
+	if j.claim.needsInquiry = false; hasPartnerJob && j.claim.reportNumber == 0 {
+		j.claim = newLostRelease(j.claim.Dispatched)
+		c.removeInstance(j)
+		c.deriveTask(j)
+	}
 }
 
 // advanceClaim takes the next step of the job's claim. It returns false if the job has nothing else to do until the claim is decided.
@@ -109,8 +133,9 @@ func (c *Cell) advanceClaim(j *job) bool {
 			c.saveJobRecord(j)
 			return true
 		}
-		if !cl.isDecided && cl.reportNumber != 0 && !c.contact.isPending { // The planner takes the points of a claim that has had to wait only now.
-			c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_Claim{Claim: j.describeClaim()}})
+		// The planner takes the points of a claim that has had to wait only now, and the job may have saved another since its last report.
+		if report := j.describeClaim(); cl.reportNumber != 0 && (!cl.isDecided && !c.contact.isPending || report.LastPoint != nil) {
+			c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_Claim{Claim: report}})
 		}
 		c.discardClaim(j)
 		return true
@@ -188,6 +213,8 @@ func (c *Cell) saveClaim(j *job) {
 func (c *Cell) completeClaimOperation(j *job, operation *Operation, result Result) {
 	switch cl := j.claim; {
 	case cl.getRecord() != operation.Claim:
+	case operation.Offer.GetInquiry() != nil:
+		c.completeInquiry(j, result.Status == StatusOK)
 	case result.Status != StatusOK:
 		cl.retry.recordFailure(c.now)
 	case operation.Kind == OperationSync:

@@ -27,14 +27,39 @@ func (h *harness) restart(schedule *agentpb.ScheduleUpdate) *harness {
 	return newDisconnectedHarness(h.TB, core.Config{StoredObjects: []uint64{1}, Exits: []*pb.ExitReport{h.savedExits[1]}, Schedule: schedule})
 }
 
+// completeClaim follows a restart. The partner does not have the job, and the claim becomes durable.
+func (h *harness) completeClaim() {
+	h.Helper()
+	h.complete(core.OperationOffer, core.Result{Status: core.StatusFailed})
+	h.expectNoOperation(core.OperationStart)
+	h.complete(core.OperationSync, core.Result{})
+}
+
+func TestRestartedAgentReleasesAJobThatItsPartnerHas(t *testing.T) {
+	h, task, schedule := startGrantedJob(t)
+	h.saveLocalPoint(1)
+	h = h.restart(schedule)
+
+	if inquiry := h.complete(core.OperationOffer, core.Result{}).Offer.Inquiry; inquiry.GetTaskId() != task.Id || inquiry.Epoch != task.Epoch {
+		t.Errorf("inquiry = %v, expected the dispatched instance", inquiry)
+	}
+
+	h.elapse(10 * second)
+	h.expectNoOperation(core.OperationSync)
+	h.expectNoOperation(core.OperationStart)
+	h.connect(schedule.Tasks[0], schedule.Objects[0])
+	if report := takeReport(h, (*pb.Report).GetClaim); report.Claim.Epoch != 0 || report.LastPoint.GetInstance().GetEpoch() != task.Epoch {
+		t.Errorf("report = %v, expected a release with the last point", report)
+	}
+}
+
 func TestRestartedAgentResumesItsJobOutOfContactOnce(t *testing.T) {
 	h, _, schedule := startGrantedJob(t)
 	h.waitForCapture()
 	h.capture(core.PurposePeriodic)
 
 	h = h.restart(schedule)
-	h.expectNoOperation(core.OperationStart)
-	h.complete(core.OperationSync, core.Result{})
+	h.completeClaim()
 	if task := h.complete(core.OperationStart, core.Result{}).Task; task.Epoch != 2 || task.Recovery.Points[0].Content.Sequence != 1 {
 		t.Errorf("started task = %v, expected epoch 2 and the point of sequence 1", task)
 	}
@@ -133,6 +158,25 @@ func TestPartnerTakesOnlyItsOwnOffers(t *testing.T) {
 	h.complete(core.OperationSync, core.Result{})
 
 	h.expectPower(600 * watt)
+}
+
+func TestPartnerAcceptsOnlyTheInquiryForAJobThatItHasClaimed(t *testing.T) {
+	h := newHarness(t)
+	h.disconnect()
+	task := newDispatchedTask(1, 0)
+	task.Cell, task.Dispatch.ResetEpoch, task.Dispatch.Partner = "a", 2, self
+	expectAnswer := func(epoch uint64, expected bool) {
+		t.Helper()
+		if err := h.cell.AcceptHandoff("a", &pb.HandoffOffer{Inquiry: &pb.Instance{TaskId: task.Id, Epoch: epoch}}); (err == nil) != expected {
+			t.Errorf("inquiry for epoch=%d: error = %v, expected an acceptance: %t", epoch, err, expected)
+		}
+	}
+	expectAnswer(task.Epoch, false)
+
+	require.NoError(t, h.cell.AcceptHandoff("a", &pb.HandoffOffer{Task: task}))
+
+	expectAnswer(task.Epoch, true)
+	expectAnswer(task.Epoch+4, false)
 }
 
 // startGrantedProgram is startGrantedJob for a program of 60 s that has run for 20 s without saving.

@@ -30,7 +30,7 @@ func resumeAfterReset(t *testing.T) (*harness, *pb.Task, *pb.Object) {
 	h, _, schedule := startGrantedJob(t)
 	h.saveLocalPoint(1)
 	h = h.restart(schedule)
-	h.complete(core.OperationSync, core.Result{})
+	h.completeClaim()
 	h.complete(core.OperationStart, core.Result{})
 	return h, schedule.Tasks[0], schedule.Objects[0]
 }
@@ -99,6 +99,23 @@ func TestClaimThatIsFencedWhileItWaitsIsReportedAgain(t *testing.T) {
 	takeReport(h, (*pb.Report).GetClaim)
 	h.cell.ApplyRefusal(h.now, h.lastNumber, pb.Refusal_REFUSAL_CONFLICT)
 
+	h.apply(&agentpb.ScheduleUpdate{RemovedTaskIds: []uint64{1}})
+
+	if report := takeReport(h, (*pb.Report).GetClaim); report.LastPoint.GetInstance().GetEpoch() != 2 {
+		t.Errorf("report = %v, expected the point of epoch 2", report)
+	}
+}
+
+func TestPointThatFollowsTheReportOfARefusedClaimIsReported(t *testing.T) {
+	h, task, object := resumeAfterReset(t)
+	h.cell.RequestLocalPoint(1, 2)
+	h.cell.Advance(h.now)
+	h.connect(task, object)
+	takeReport(h, (*pb.Report).GetClaim)
+	claimNumber := h.lastNumber
+	h.capture(core.PurposePeriodic)
+
+	h.cell.ApplyResult(h.now, claimNumber)
 	h.apply(&agentpb.ScheduleUpdate{RemovedTaskIds: []uint64{1}})
 
 	if report := takeReport(h, (*pb.Report).GetClaim); report.LastPoint.GetInstance().GetEpoch() != 2 {

@@ -86,7 +86,7 @@ func (c *Cell) confirmStop(j *job) {
 		c.advanceAbsentJob(j)
 	}
 	if c.isSynchronized {
-		report := &ledgerpb.StopReport{Instance: &ledgerpb.Instance{TaskId: j.id, Epoch: j.task.Epoch}}
+		report := &ledgerpb.StopReport{Instance: &ledgerpb.Instance{TaskId: j.id, Epoch: j.task.Epoch}, WorkDone: j.workDone}
 		if j.phase == phaseAbsent {
 			report.LastPoint = j.findUnrecordedPoint()
 		}

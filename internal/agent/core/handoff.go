@@ -149,7 +149,14 @@ func (c *Cell) advanceRelease(j *job) {
 
 // AcceptHandoff claims the job that peerCell has released. It returns an error unless the offer names this cell as the
 // partner, and the schedule shares the job's data with peerCell. It ignores an offer that is repeated or out of date.
+// For an inquiry, it changes nothing, and returns an error unless the cell has claimed that job.
 func (c *Cell) AcceptHandoff(peerCell string, offer *ledgerpb.HandoffOffer) error {
+	if inquiry := offer.GetInquiry(); inquiry != nil {
+		if j := c.findJob(inquiry.TaskId); j == nil || j.claim == nil || j.claim.Epoch == 0 || j.claim.Dispatched.Epoch != inquiry.Epoch {
+			return fmt.Errorf("cell %s has no claim for epoch=%d of task %d", c.config.Name, inquiry.Epoch, inquiry.TaskId)
+		}
+		return nil
+	}
 	task := offer.GetTask()
 	epoch := ledger.GetGrantedEpoch(task, c.config.Name)
 	if epoch == 0 || task.Cell != peerCell || peerCell == c.config.Name || task.Spec.GetPower() <= 0 || !c.hasSchedule {

@@ -333,6 +333,8 @@ func (c *Cell) stopInstance(j *job) {
 func (c *Cell) startInstance(j *job) {
 	content := ledger.GetResumePoint(j.task).GetContent()
 	switch {
+	case j.claim != nil && j.claim.needsInquiry && !c.isSynchronized:
+		c.startInquiry(j)
 	case j.claim != nil && !j.claim.isSaved:
 		c.saveClaim(j)
 	case !ledger.NeedsObject(j.task.Spec):

@@ -140,6 +140,7 @@ func TestSavedFailureOfAnEarlierReleaseIsReportedWithoutACount(t *testing.T) {
 func TestPendingStopIsConfirmedOnlyWhileTheJobHasNotEnded(t *testing.T) {
 	h := newHarness(t)
 	task, object := h.startLimitedProgram()
+	h.elapse(second / 10)
 	task.Reservation, task.Phase, task.Eviction = nil, ledger.PhaseStopping, &pb.Eviction{}
 	h.put(task)
 	h.expectPower(0)
@@ -147,7 +148,9 @@ func TestPendingStopIsConfirmedOnlyWhileTheJobHasNotEnded(t *testing.T) {
 		t.Fatalf("reports = %v, haltCount = %d, expected one halt, and no report before that has taken effect", reports, h.haltCount)
 	}
 	h.elapse(second / 2)
-	takeReport(h, (*pb.Report).GetStop)
+	if stop := takeReport(h, (*pb.Report).GetStop); stop.WorkDone != task.Spec.Power*second/10 {
+		t.Errorf("report = %v, expected the work of 100 ms", stop)
+	}
 	h.disconnect()
 	h.elapse(5 * second)
 	h.connect(task, object)

@@ -56,7 +56,7 @@ func TestExitOutOfContactKeepsTheLastPoint(t *testing.T) {
 func TestFailureUnderAClaimKeepsItsPointThroughARestart(t *testing.T) {
 	_, task, schedule := startGrantedJob(t)
 	h := newDisconnectedHarness(t, core.Config{Schedule: schedule})
-	h.complete(core.OperationSync, core.Result{})
+	h.completeClaim()
 	h.complete(core.OperationStart, core.Result{})
 	h.saveLocalPoint(2)
 	h.cell.NotifyExit(h.now, 1, 2, driver.Exit{Interrupted: true})
@@ -194,7 +194,7 @@ func TestPointOfADeletedObjectIsNotReported(t *testing.T) {
 func TestRegistrationListsThePointOfALostClaim(t *testing.T) {
 	_, _, schedule := startGrantedJob(t)
 	h := newDisconnectedHarness(t, core.Config{Schedule: schedule})
-	h.complete(core.OperationSync, core.Result{})
+	h.completeClaim()
 	h.complete(core.OperationStart, core.Result{})
 	h.saveLocalPoint(2)
 

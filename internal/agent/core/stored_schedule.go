@@ -100,6 +100,7 @@ func (c *Cell) restoreSchedule(schedule *agentpb.ScheduleUpdate) {
 			resumePoint = point
 		}
 		j.claim = &claim{Claim: &ledgerpb.Claim{Dispatched: &ledgerpb.Instance{TaskId: j.id, Epoch: task.Epoch}, Epoch: epoch, ResumePoint: resumePoint}, mayRun: true}
+		j.claim.needsInquiry = ledger.GetPartner(task) != ""
 		c.deriveTask(j)
 	}
 }

@@ -162,10 +162,10 @@ func requireKnownViolation(t *testing.T, workload Workload, seed uint64, knownIs
 
 func TestWorkThatACellReturnsWithIsKept(t *testing.T) {
 	t.Parallel()
-	requireKnownViolation(t, WorkloadGround, 106000275, "returned-work-is-discarded", "p0-c1 has returned with the result that it saved under epoch 3")
-	requireKnownViolation(t, WorkloadPipelines, 106000311, "returned-work-is-discarded", "p20-c0 has returned with the result that it saved under epoch 2")
-	requireKnownViolation(t, WorkloadGaps, 106000349, "returned-work-is-discarded", "p2-c0 has returned with the point that it saved under epoch 3")
-	requireKnownViolation(t, WorkloadGaps, 106000843, "returned-work-is-discarded", "p2-c0 has returned with the point that it saved under epoch 2")
+	require.NoError(t, Run(WorkloadGround, 106000275, nil).Err)
+	require.NoError(t, Run(WorkloadPipelines, 106000311, nil).Err)
+	require.NoError(t, Run(WorkloadGaps, 106000349, nil).Err)
+	require.NoError(t, Run(WorkloadGaps, 106000843, nil).Err)
 }
 
 func TestContendedJobsKeepTheirSaves(t *testing.T) {

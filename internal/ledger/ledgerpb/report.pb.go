@@ -925,7 +925,9 @@ type HandoffOffer struct {
 	Task        *Task                  `protobuf:"bytes,1,opt,name=task,proto3" json:"task,omitempty"`
 	ResumePoint *CheckpointReport      `protobuf:"bytes,2,opt,name=resume_point,json=resumePoint,proto3" json:"resume_point,omitempty"`
 	// In place of resume_point. The partner has verified its result.
-	Exit          *ExitReport `protobuf:"bytes,3,opt,name=exit,proto3" json:"exit,omitempty"`
+	Exit *ExitReport `protobuf:"bytes,3,opt,name=exit,proto3" json:"exit,omitempty"`
+	// In place of all other fields, from a restarted cell. The partner accepts the message only if it has claimed the job of this dispatch.
+	Inquiry       *Instance `protobuf:"bytes,4,opt,name=inquiry,proto3" json:"inquiry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -981,6 +983,13 @@ func (x *HandoffOffer) GetExit() *ExitReport {
 	return nil
 }
 
+func (x *HandoffOffer) GetInquiry() *Instance {
+	if x != nil {
+		return x.Inquiry
+	}
+	return nil
+}
+
 // JobEndReport sets Task.has_job_ended. The ExitReport follows once the result is replicated.
 type JobEndReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1031,7 +1040,9 @@ type StopReport struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Instance *Instance              `protobuf:"bytes,1,opt,name=instance,proto3" json:"instance,omitempty"`
 	// The last recovery point of an evicted instance, unless the ledger has it.
-	LastPoint     *CheckpointReport `protobuf:"bytes,2,opt,name=last_point,json=lastPoint,proto3" json:"last_point,omitempty"`
+	LastPoint *CheckpointReport `protobuf:"bytes,2,opt,name=last_point,json=lastPoint,proto3" json:"last_point,omitempty"`
+	// The work of an instance that is only suspended. Backfill may have run it since the ledger's last estimate.
+	WorkDone      int64 `protobuf:"varint,3,opt,name=work_done,json=workDone,proto3" json:"work_done,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1078,6 +1089,13 @@ func (x *StopReport) GetLastPoint() *CheckpointReport {
 		return x.LastPoint
 	}
 	return nil
+}
+
+func (x *StopReport) GetWorkDone() int64 {
+	if x != nil {
+		return x.WorkDone
+	}
+	return 0
 }
 
 // PreparationReport states that the start of a program is slow, or that such a start is complete.
@@ -2992,18 +3010,20 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"last_point\x18\x05 \x01(\v2\x1e.umbra.ledger.CheckpointReportR\tlastPoint\x12#\n" +
 	"\rhas_succeeded\x18\x06 \x01(\bR\fhasSucceeded\x122\n" +
 	"\atimeout\x18\a \x01(\v2\x18.umbra.ledger.ExitReportR\atimeout\x12\x19\n" +
-	"\bhas_logs\x18\b \x01(\bR\ahasLogs\"\xa7\x01\n" +
+	"\bhas_logs\x18\b \x01(\bR\ahasLogs\"\xd9\x01\n" +
 	"\fHandoffOffer\x12&\n" +
 	"\x04task\x18\x01 \x01(\v2\x12.umbra.ledger.TaskR\x04task\x12A\n" +
 	"\fresume_point\x18\x02 \x01(\v2\x1e.umbra.ledger.CheckpointReportR\vresumePoint\x12,\n" +
-	"\x04exit\x18\x03 \x01(\v2\x18.umbra.ledger.ExitReportR\x04exit\"B\n" +
+	"\x04exit\x18\x03 \x01(\v2\x18.umbra.ledger.ExitReportR\x04exit\x120\n" +
+	"\ainquiry\x18\x04 \x01(\v2\x16.umbra.ledger.InstanceR\ainquiry\"B\n" +
 	"\fJobEndReport\x122\n" +
-	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\"\x7f\n" +
+	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\"\x9c\x01\n" +
 	"\n" +
 	"StopReport\x122\n" +
 	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\x12=\n" +
 	"\n" +
-	"last_point\x18\x02 \x01(\v2\x1e.umbra.ledger.CheckpointReportR\tlastPoint\"j\n" +
+	"last_point\x18\x02 \x01(\v2\x1e.umbra.ledger.CheckpointReportR\tlastPoint\x12\x1b\n" +
+	"\twork_done\x18\x03 \x01(\x03R\bworkDone\"j\n" +
 	"\x11PreparationReport\x122\n" +
 	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\x12!\n" +
 	"\fis_preparing\x18\x02 \x01(\bR\visPreparing\"G\n" +
@@ -3266,54 +3286,55 @@ var file_ledger_ledgerpb_report_proto_depIdxs = []int32{
 	37, // 35: umbra.ledger.HandoffOffer.task:type_name -> umbra.ledger.Task
 	19, // 36: umbra.ledger.HandoffOffer.resume_point:type_name -> umbra.ledger.CheckpointReport
 	20, // 37: umbra.ledger.HandoffOffer.exit:type_name -> umbra.ledger.ExitReport
-	3,  // 38: umbra.ledger.JobEndReport.instance:type_name -> umbra.ledger.Instance
-	3,  // 39: umbra.ledger.StopReport.instance:type_name -> umbra.ledger.Instance
-	19, // 40: umbra.ledger.StopReport.last_point:type_name -> umbra.ledger.CheckpointReport
-	3,  // 41: umbra.ledger.PreparationReport.instance:type_name -> umbra.ledger.Instance
-	3,  // 42: umbra.ledger.RestoreWaitReport.instance:type_name -> umbra.ledger.Instance
-	3,  // 43: umbra.ledger.UnpackingReport.instance:type_name -> umbra.ledger.Instance
-	3,  // 44: umbra.ledger.StateSizeReport.instance:type_name -> umbra.ledger.Instance
-	3,  // 45: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
-	3,  // 46: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
-	38, // 47: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
-	18, // 48: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
-	39, // 49: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
-	3,  // 50: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
-	38, // 51: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
-	18, // 52: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
-	40, // 53: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
-	39, // 54: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
-	19, // 55: umbra.ledger.ExitReport.point:type_name -> umbra.ledger.CheckpointReport
-	5,  // 56: umbra.ledger.ExitReport.claim:type_name -> umbra.ledger.Claim
-	19, // 57: umbra.ledger.ExitReport.last_point:type_name -> umbra.ledger.CheckpointReport
-	3,  // 58: umbra.ledger.MoveProgressReport.instance:type_name -> umbra.ledger.Instance
-	3,  // 59: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
-	29, // 60: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
-	41, // 61: umbra.ledger.InventoryReport.sensed_limit:type_name -> umbra.ledger.LimitStep
-	27, // 62: umbra.ledger.InventoryReport.notices:type_name -> umbra.ledger.TaskNotice
-	42, // 63: umbra.ledger.InventoryReport.previous_record:type_name -> umbra.ledger.Cell
-	26, // 64: umbra.ledger.InventoryReport.discarded_instances:type_name -> umbra.ledger.DiscardedInstance
-	3,  // 65: umbra.ledger.InventoryReport.dispatched_instances:type_name -> umbra.ledger.Instance
-	43, // 66: umbra.ledger.DiscardedInstance.logs:type_name -> umbra.ledger.UnsavedLogs
-	44, // 67: umbra.ledger.TaskNotice.amendment:type_name -> umbra.ledger.Amendment
-	29, // 68: umbra.ledger.TaskNotice.requeue:type_name -> umbra.ledger.StoredVersion
-	45, // 69: umbra.ledger.TaskNotice.last_version:type_name -> umbra.ledger.Content
-	44, // 70: umbra.ledger.TaskNotice.final_amendment:type_name -> umbra.ledger.Amendment
-	46, // 71: umbra.ledger.TaskNotice.rejection:type_name -> umbra.ledger.Decision
-	27, // 72: umbra.ledger.TaskNotices.notices:type_name -> umbra.ledger.TaskNotice
-	38, // 73: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	30, // 74: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
-	32, // 75: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
-	43, // 76: umbra.ledger.ListedVersions.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
-	38, // 77: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	30, // 78: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
-	47, // 79: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
-	3,  // 80: umbra.ledger.DrawReport.instance:type_name -> umbra.ledger.Instance
-	81, // [81:81] is the sub-list for method output_type
-	81, // [81:81] is the sub-list for method input_type
-	81, // [81:81] is the sub-list for extension type_name
-	81, // [81:81] is the sub-list for extension extendee
-	0,  // [0:81] is the sub-list for field type_name
+	3,  // 38: umbra.ledger.HandoffOffer.inquiry:type_name -> umbra.ledger.Instance
+	3,  // 39: umbra.ledger.JobEndReport.instance:type_name -> umbra.ledger.Instance
+	3,  // 40: umbra.ledger.StopReport.instance:type_name -> umbra.ledger.Instance
+	19, // 41: umbra.ledger.StopReport.last_point:type_name -> umbra.ledger.CheckpointReport
+	3,  // 42: umbra.ledger.PreparationReport.instance:type_name -> umbra.ledger.Instance
+	3,  // 43: umbra.ledger.RestoreWaitReport.instance:type_name -> umbra.ledger.Instance
+	3,  // 44: umbra.ledger.UnpackingReport.instance:type_name -> umbra.ledger.Instance
+	3,  // 45: umbra.ledger.StateSizeReport.instance:type_name -> umbra.ledger.Instance
+	3,  // 46: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
+	3,  // 47: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
+	38, // 48: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
+	18, // 49: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
+	39, // 50: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
+	3,  // 51: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
+	38, // 52: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
+	18, // 53: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
+	40, // 54: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
+	39, // 55: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
+	19, // 56: umbra.ledger.ExitReport.point:type_name -> umbra.ledger.CheckpointReport
+	5,  // 57: umbra.ledger.ExitReport.claim:type_name -> umbra.ledger.Claim
+	19, // 58: umbra.ledger.ExitReport.last_point:type_name -> umbra.ledger.CheckpointReport
+	3,  // 59: umbra.ledger.MoveProgressReport.instance:type_name -> umbra.ledger.Instance
+	3,  // 60: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
+	29, // 61: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
+	41, // 62: umbra.ledger.InventoryReport.sensed_limit:type_name -> umbra.ledger.LimitStep
+	27, // 63: umbra.ledger.InventoryReport.notices:type_name -> umbra.ledger.TaskNotice
+	42, // 64: umbra.ledger.InventoryReport.previous_record:type_name -> umbra.ledger.Cell
+	26, // 65: umbra.ledger.InventoryReport.discarded_instances:type_name -> umbra.ledger.DiscardedInstance
+	3,  // 66: umbra.ledger.InventoryReport.dispatched_instances:type_name -> umbra.ledger.Instance
+	43, // 67: umbra.ledger.DiscardedInstance.logs:type_name -> umbra.ledger.UnsavedLogs
+	44, // 68: umbra.ledger.TaskNotice.amendment:type_name -> umbra.ledger.Amendment
+	29, // 69: umbra.ledger.TaskNotice.requeue:type_name -> umbra.ledger.StoredVersion
+	45, // 70: umbra.ledger.TaskNotice.last_version:type_name -> umbra.ledger.Content
+	44, // 71: umbra.ledger.TaskNotice.final_amendment:type_name -> umbra.ledger.Amendment
+	46, // 72: umbra.ledger.TaskNotice.rejection:type_name -> umbra.ledger.Decision
+	27, // 73: umbra.ledger.TaskNotices.notices:type_name -> umbra.ledger.TaskNotice
+	38, // 74: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	30, // 75: umbra.ledger.StoredVersion.exit:type_name -> umbra.ledger.StoredExit
+	32, // 76: umbra.ledger.ListedVersions.versions:type_name -> umbra.ledger.ListedVersion
+	43, // 77: umbra.ledger.ListedVersions.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
+	38, // 78: umbra.ledger.ListedVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	30, // 79: umbra.ledger.ListedVersion.exit:type_name -> umbra.ledger.StoredExit
+	47, // 80: umbra.ledger.ListedVersion.holders:type_name -> umbra.ledger.Replica
+	3,  // 81: umbra.ledger.DrawReport.instance:type_name -> umbra.ledger.Instance
+	82, // [82:82] is the sub-list for method output_type
+	82, // [82:82] is the sub-list for method input_type
+	82, // [82:82] is the sub-list for extension type_name
+	82, // [82:82] is the sub-list for extension extendee
+	0,  // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_report_proto_init() }

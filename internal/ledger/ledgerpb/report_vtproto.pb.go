@@ -1177,6 +1177,11 @@ func (m *StopReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WorkDone != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WorkDone))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.LastPoint != nil {
 		size, err := m.LastPoint.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3256,6 +3261,9 @@ func (m *StopReport) SizeVT() (n int) {
 	if m.LastPoint != nil {
 		l = m.LastPoint.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.WorkDone != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WorkDone))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6126,6 +6134,25 @@ func (m *StopReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WorkDone", wireType)
+			}
+			m.WorkDone = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WorkDone |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

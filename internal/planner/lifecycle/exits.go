@@ -38,13 +38,18 @@ const (
 // IsFinal reports whether the exit finishes its task.
 func (class ExitClass) IsFinal() bool { return class <= ExitFailed }
 
+// IsSuccess reports whether exit is that of a job that has succeeded.
+func IsSuccess(exit *ledgerpb.ExitReport) bool {
+	return exit.ExitCode == 0 && exit.Failure == "" && !exit.Interrupted
+}
+
 // ClassifyExit decides the exit of the instance of task, for the live ledger and for a restore.
 // task.WorkDone is that of the exit. retryMemoryBytes is the memory that a further attempt would get.
 func ClassifyExit(now int64, task *ledgerpb.Task, exit *ledgerpb.ExitReport, retryMemoryBytes int64) ExitClass {
 	if ledger.IsTimeoutRevoked(task.Spec, exit) {
 		return ExitRevoked
 	}
-	if exit.ExitCode == 0 && exit.Failure == "" && !exit.Interrupted {
+	if IsSuccess(exit) {
 		return ExitSucceeded
 	}
 	hasTime := ComputeRestartSlack(now, task) > 0

@@ -16,11 +16,11 @@ func (m *Monitor) HasReported(now int64, cellName string) bool {
 	return cell != nil && m.isResponsive(now, cell) && !link.awaitsSchedule && !link.awaitsContactReport
 }
 
-// AwaitsNewAgent reports whether another process has registered for the named cell, and has yet to send its first report.
-// Any other report of the cell is then from the process before it.
-func (m *Monitor) AwaitsNewAgent(cellName string) bool {
+// AwaitsContactReport reports whether the named cell has been silent or has registered, and has yet to report what it has done meanwhile.
+// Any other report of the cell is then from before that, and its process may have been replaced.
+func (m *Monitor) AwaitsContactReport(cellName string) bool {
 	link := m.cellLinks[cellName]
-	return link.awaitsContactReport && link.hasNewAgent
+	return link.awaitsSchedule || link.awaitsContactReport
 }
 
 // HasAcknowledged reports whether the named cell has reported, and has answered a response from after time.

@@ -134,7 +134,8 @@ func (m *Monitor) confirmAwaitedResult(now int64, old *ledgerpb.Task) {
 	_ = m.committer.CommitTasks(now, task)
 }
 
-// awaitResult replaces the rejection in task, the next revision of old, with a collecting instance, if a cell that has not reported may have its result.
+// awaitResult replaces the rejection in task, the next revision of old, with a collecting instance, if a cell that has not reported may have its result,
+// or if the claim of that result has had to wait for the partner.
 func (m *Monitor) awaitResult(now int64, old, task *ledgerpb.Task) {
 	last := m.describeFence(now, task)
 	if last == nil {
@@ -142,7 +143,8 @@ func (m *Monitor) awaitResult(now int64, old, task *ledgerpb.Task) {
 	}
 	for _, name := range ledger.ListFencedCells(last) {
 		fenced := ledger.ViewFenceFrom(last, name)
-		if !m.canCollect(task, fenced) || !m.mayReturnResult(now, task, fenced) && !m.mayHaveExitInTransit(now, old, fenced) {
+		hasWaitingExit := name == old.Cell && m.FindWaitingClaim(now, old).GetHasJobEnded()
+		if !m.canCollect(task, fenced) || !hasWaitingExit && !m.mayReturnResult(now, task, fenced) && !m.mayHaveExitInTransit(now, old, fenced) {
 			continue
 		}
 		cause := getRejectionCause(fenced).OrElse(lifecycle.GetCause(task))

@@ -24,7 +24,7 @@ func (m *Monitor) CompleteTransaction(transaction *ledgerpb.Transaction) {
 		}
 	}
 	for _, task := range transaction.Tasks {
-		if task.Dispatch.GetResultHolder() != "" && m.collectFromHolder(now, task) {
+		if (task.Dispatch.GetResultHolder() != "" || task.Dispatch.GetPartner() != "") && m.collectFromHolder(now, task) {
 			continue
 		}
 		if task.Dispatch.GetPartner() != "" && task.FencedInstance == nil {
@@ -50,19 +50,27 @@ func (m *Monitor) CompleteTransaction(transaction *ledgerpb.Transaction) {
 	}
 }
 
-// collectFromHolder has task, a new record, collect its result from Dispatch.ResultHolder, if it has lost the instance that was to deliver that.
+// collectFromHolder has task, a new record, collect its result from Dispatch.ResultHolder, if it has lost the instance that was to deliver
+// that. If its own cell has no result, it also asks a partner that is in contact, whose claim of an offered one may be in transit.
 func (m *Monitor) collectFromHolder(now int64, task *ledgerpb.Task) bool {
 	old := m.state.Task(task.Id)
-	holder := ledger.GetDispatch(old).GetResultHolder()
+	holder, _ := ledger.GetOtherInstance(old)
 	isFenced := task.Epoch > old.GetEpoch() && !ledger.IsAdoption(old, task) && !ledger.IsCollecting(task)
 	if holder == "" || !isFenced || ledger.IsFinished(task) && task.Status != ledgerpb.Status_STATUS_REJECTED {
 		return false
 	}
 	fenced := ledger.ViewFenceFrom(lifecycle.DescribeFence(now, old), holder)
-	if fenced.HasExited = true; !m.canCollect(task, fenced) || !m.HasReported(now, holder) && !m.mayReturnResult(now, task, fenced) {
+	isResultMissing := task.FencedInstance.GetCell() != old.Cell
+	if fenced.HasExited = old.Dispatch.ResultHolder != ""; !fenced.HasExited {
+		if !isResultMissing || !mayHaveOffered(old, task) || !m.HasReported(now, holder) {
+			return false
+		}
+		fenced.RejectionReason = task.Decision.Reason
+	}
+	if !m.canCollect(task, fenced) || !m.HasReported(now, holder) && !m.mayReturnResult(now, task, fenced) {
 		return false
 	}
-	if task.FencedInstance.GetCell() != old.Cell { // That cell has reported that it has no result.
+	if isResultMissing {
 		fenced.Partner, fenced.PartnerEpoch = "", 0
 	}
 	task.Status, task.Decision, task.FinishedAt = old.Status, old.Decision, 0
@@ -70,12 +78,17 @@ func (m *Monitor) collectFromHolder(now int64, task *ledgerpb.Task) bool {
 	return true
 }
 
+// mayHaveOffered reports whether task fences the instance of old after the end of its job, and without a failure of that job.
+// The offer of a result needs no release, so only the partner can tell whether it has taken one.
+func mayHaveOffered(old, task *ledgerpb.Task) bool {
+	return ledger.HasJobExited(old) && task.Epoch > old.Epoch && task.FailedAttempts == old.FailedAttempts
+}
+
 // awaitOfferedResult names the partner in the fence of task, a new record, if its job has ended and its
 // own cell has no result. That cell may have offered one before it lost its copy.
 func (m *Monitor) awaitOfferedResult(now int64, task *ledgerpb.Task) {
 	old := m.state.Task(task.Id)
-	hasLostResult := ledger.HasJobExited(old) && task.Epoch > old.Epoch && !ledger.IsStarted(task) && task.FailedAttempts == old.FailedAttempts
-	if hasLostResult && !m.HasReported(now, ledger.GetPartner(old)) {
+	if mayHaveOffered(old, task) && !ledger.IsStarted(task) && !m.HasReported(now, ledger.GetPartner(old)) {
 		task.FencedInstance = ledger.ViewFenceFrom(lifecycle.DescribeFence(now, old), ledger.GetPartner(old))
 		if task.FencedInstance != nil {
 			task.FencedInstance.Partner, task.FencedInstance.PartnerEpoch = "", 0
@@ -84,7 +97,7 @@ func (m *Monitor) awaitOfferedResult(now int64, task *ledgerpb.Task) {
 }
 
 // describeFence returns the record for the epoch that follows the one in the ledger, or nil. task is a new record.
-// That of a dispatch names its partner, unless the job's cell has reported that it has not handed the job off.
+// That of a dispatch names its partner, unless the job's cell has reported that it has not handed the job off, and has no result to offer.
 func (m *Monitor) describeFence(now int64, task *ledgerpb.Task) *ledgerpb.FencedInstance {
 	old := m.state.Task(task.Id)
 	fenced := lifecycle.DescribeFence(now, old)
@@ -94,7 +107,7 @@ func (m *Monitor) describeFence(now int64, task *ledgerpb.Task) *ledgerpb.Fenced
 	if !ledger.IsStarted(old) || ledger.IsCollecting(old) {
 		return fenced
 	}
-	if m.state.Cell(fenced.Partner) == nil || lifecycle.IsConnected(m.state, old.Cell) && m.HasReported(now, old.Cell) && old.Dispatch.GetResultHolder() == "" {
+	if m.state.Cell(fenced.Partner) == nil || lifecycle.IsConnected(m.state, old.Cell) && m.HasReported(now, old.Cell) && !ledger.HasJobExited(old) && old.Dispatch.GetResultHolder() == "" {
 		fenced.Partner, fenced.PartnerEpoch = "", 0
 	}
 	for _, name := range ledger.ListFencedCells(fenced) {
@@ -134,7 +147,8 @@ func (m *Monitor) MayReturnWork(now int64, task *ledgerpb.Task, cellName string)
 }
 
 // AwaitsFencedCell reports whether the waiting task must not start on cell yet, since that would discard what a cell of its fenced
-// instance is about to report. That cell is registering or resuming its session, or is on the platform of cell, which is just returning, or is lost since a gap.
+// instance is about to report. That cell is registering or resuming its session, or is on the platform of cell, which is just returning, or is lost since a gap,
+// or may just have taken the offer of the result.
 func (m *Monitor) AwaitsFencedCell(now int64, task *ledgerpb.Task, cell *ledger.Cell) bool {
 	fenced := ledger.GetFencedInstance(task)
 	if fenced == nil {
@@ -150,7 +164,8 @@ func (m *Monitor) AwaitsFencedCell(now int64, task *ledgerpb.Task, cell *ledger.
 		}
 		isReturning := m.isResponsive(now, holder) && !m.HasReported(now, name) || holder.Record.Platform == cell.Record.Platform && m.isLinkSuspected(now, holder)
 		mayReport := isReturning && m.mayReturnResult(now, task, ledger.ViewFenceFrom(fenced, name)) || m.isResumingSession(now, holder, fenced)
-		if mayReport && now+m.getCellTimeout() < lifecycle.ComputeExpiry(task) {
+		mayClaimOffer := fenced.HasExited && name == fenced.Partner && now < fenced.StoppedAt+exitReportDelay
+		if (mayReport || mayClaimOffer) && now+m.getCellTimeout() < lifecycle.ComputeExpiry(task) {
 			return true
 		}
 	}

@@ -34,8 +34,6 @@ type cellLink struct {
 	awaitsSchedule bool
 	// awaitsContactReport is set from a registration that announces that report until its arrival.
 	awaitsContactReport bool
-	// hasNewAgent holds if the last registration had another boot ID than the cell's record.
-	hasNewAgent bool
 	// registeredAt is the time of the last registration, and connectedAt that at which heartbeats last connected the cell.
 	registeredAt, connectedAt int64
 	// acknowledgedAt is the last heartbeat before awaitsSchedule was set.

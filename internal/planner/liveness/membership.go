@@ -67,7 +67,6 @@ func (m *Monitor) connectCell(now int64, registration *ledgerpb.Registration) *l
 	}
 	link := m.getCellLink(record.Name, registration.AwaitsSchedule)
 	link.awaitsContactReport, link.registeredAt, link.waitingClaims = registration.AnnouncesContactReport, now, nil
-	link.hasNewAgent = record.Agent.GetBootId() != registration.Agent.GetBootId()
 	m.cellLinks[record.Name], m.heartbeats[record.Name] = link, now
 	previous, agent := record.Agent, registration.Agent
 	if previous != nil && agent != nil { // Only reports change these.

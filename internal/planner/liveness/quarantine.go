@@ -274,9 +274,10 @@ func (m *Monitor) checkQuarantine(now int64, cell *ledger.Cell) {
 }
 
 // abandonBlockedJob requeues a task that cannot commit on its quarantined cell, but never on the delayed report of a silent one.
+// A stage could start nowhere before its producers, and is fenced with them.
 func (m *Monitor) abandonBlockedJob(now int64, task *ledgerpb.Task, cell *ledgerpb.Cell) {
 	isDue := m.hasAwaitedRecovery(now, task, cell.Quarantine) && (!ledger.HasJobExited(task) || m.mustAbandonResult(now, task, cell))
-	if !isDue || !lifecycle.IsConnected(m.state, task.Cell) {
+	if !isDue || !lifecycle.IsConnected(m.state, task.Cell) || ledger.IsBlocked(task) {
 		return
 	}
 	// A task that cannot run again loses nothing by waiting, and the report of its exit may be in transit.
