@@ -10,7 +10,7 @@ These come from an independent test of cells.
 | A reopened cache is never trimmed | Repeated and fixed. The first trim waits 30 s for the stored schedule to claim its inputs. `TestEntryOfAnEarlierProcessExpires` |
 | An engine in debt is resumed at a thousandth of a core | Not repeated, and [prevented](bug-work-for-jobs-is-uncharged.md). A save's CPU time is still the job's debt. |
 | A timeout at the deadline blames `max_duration` | The message now says that either limit may have ended the job. |
-| While its agent is paused, a job can succeed beyond its `max_duration` | Only read. It runs until its lease expires, within 4 s, and its result is kept. |
+| While its agent is paused, a job can succeed beyond its `max_duration` | Repeated and [fixed](bug-stalled-agent-ignores-time-limit.md). |
 | Over 1,024 pipes shrink other jobs' pipes | Repeated with 3,200 pipes, on a host that allows 3,072: the neighbor's had 8 KiB instead of 64. Open |
 
 | Open issue | What was considered |

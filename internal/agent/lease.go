@@ -48,8 +48,9 @@ func (l *readingLease) advanceCells() {
 	}
 }
 
-func (l *readingLease) getExpiryTime() time.Time {
-	return l.agent.startedAt.Add(time.Duration(l.expiresAt.Load()) * time.Millisecond)
+// convertTime takes a time of agent.getTime.
+func (l *readingLease) convertTime(milliseconds int64) time.Time {
+	return l.agent.startedAt.Add(time.Duration(milliseconds) * time.Millisecond)
 }
 
 // run enforces each expiry when it is due, and keeps advancing the cells until a renewal.
@@ -62,7 +63,7 @@ func (l *readingLease) run() {
 		} else if hadExpired && !hasExpired {
 			a.Logger.Info("the sensor has confirmed its readings")
 		}
-		delay, hadExpired = time.Until(l.getExpiryTime()), hasExpired
+		delay, hadExpired = time.Until(l.convertTime(l.expiresAt.Load())), hasExpired
 		if hasExpired {
 			delay = heartbeatInterval / 4
 		}

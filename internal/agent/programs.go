@@ -106,6 +106,19 @@ func (c *cell) HaltInstance(taskID uint64) {
 	}
 }
 
+// timeLimitMargin is the milliseconds after its time limit at which a sandbox stops by itself. It exceeds
+// the interval at which that learns of a later limit, so only the job of a stalled agent stops that way.
+const timeLimitMargin = 600
+
+var _ core.TimeLimiting = (*cell)(nil)
+
+// SetTimeLimit implements core.TimeLimiting.
+func (c *cell) SetTimeLimit(taskID uint64, time int64) {
+	if w := c.workspaces[taskID]; w != nil {
+		w.timeLimit.Store(time)
+	}
+}
+
 // meterPrograms queues the draw of each cell whose programs' loads have changed. The caller holds the mutex.
 func (s *sensor) meterPrograms() {
 	for c, meters := range s.programs {

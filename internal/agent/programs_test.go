@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kobalt-orbital/umbra/internal/agent/core"
 	"github.com/kobalt-orbital/umbra/internal/driver"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -61,5 +62,18 @@ func TestSensorIsToldWhatAProgramUsesUntilItEnds(t *testing.T) {
 	program.hasEnded, c.isDrawPending = true, false
 	if a.sensor.meterPrograms(); !c.isDrawPending || len(a.sensor.programs) > 0 {
 		t.Errorf("programs = %v, isDrawPending = %t after the end, expected none and a new draw", a.sensor.programs, c.isDrawPending)
+	}
+}
+
+func TestLeaseOfAProgramEndsSoonAfterItsTimeLimit(t *testing.T) {
+	const leaseExpiry = 9000
+	c := &cell{agent: &agent{}}
+	c.agent.lease.agent, c.workspaces = c.agent, map[uint64]*workspace{1: {cell: c}}
+	c.agent.lease.expiresAt.Store(leaseExpiry)
+	for limit, expected := range map[int64]int64{0: leaseExpiry, 5000: 5000 + timeLimitMargin, leaseExpiry: leaseExpiry, core.Never: leaseExpiry} {
+		c.SetTimeLimit(1, limit)
+		if actual := c.workspaces[1].GetLeaseExpiry().Sub(c.agent.startedAt).Milliseconds(); actual != expected {
+			t.Errorf("with a limit of %d ms, the lease ends at %d ms, expected %d", limit, actual, expected)
+		}
 	}
 }

@@ -66,6 +66,8 @@ type workspace struct {
 	// hasEnded is set by NotifyEnd, and exited is signalled by NotifyExit.
 	hasEnded atomic.Bool
 	exited   wait.Signal
+	// timeLimit is the argument of the last SetTimeLimit, or 0.
+	timeLimit atomic.Int64
 
 	// Guarded by the cell's mutex.
 	epoch                 uint64
@@ -314,7 +316,14 @@ func (w *workspace) ReadSavedLog(ctx context.Context, fileName string) (content 
 }
 
 // GetLeaseExpiry implements driver.Host.
-func (w *workspace) GetLeaseExpiry() time.Time { return w.cell.agent.lease.getExpiryTime() }
+func (w *workspace) GetLeaseExpiry() time.Time {
+	lease := &w.cell.agent.lease
+	expiresAt := lease.expiresAt.Load()
+	if limit := w.timeLimit.Load(); limit != 0 && limit < expiresAt-timeLimitMargin {
+		expiresAt = limit + timeLimitMargin
+	}
+	return lease.convertTime(expiresAt)
+}
 
 // GetTask implements driver.Host.
 func (w *workspace) GetTask() *ledgerpb.Task {

@@ -114,6 +114,7 @@ func (c *Cell) updateDemand(j *job) {
 		demand = load{}
 	}
 	c.setDemand(j, demand)
+	c.publishTimeLimit(j)
 }
 
 func (c *Cell) setDemand(j *job, demand load) {

@@ -141,7 +141,7 @@ func (c *Cell) leaseSpareLoad(j *job, maxPower int64, free load) load {
 	if spec.Heat > 0 {
 		power = min(power, available.heat*spec.Power/spec.Heat)
 	}
-	maxWork := spec.Power * max(spec.Duration, spec.MaxDuration+ledger.OverrunGrace)
+	maxWork := getMaxWork(spec)
 	// A lease may end at any time, so a job that must not be suspended gets one only to continue.
 	needsReservation := spec.ForbidSuspension && j.granted.power == 0
 	if power <= j.demand.power || power < cmp.Or(spec.MinPower, spec.Power) || needsReservation ||

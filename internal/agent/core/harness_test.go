@@ -37,6 +37,7 @@ type harness struct {
 	reports      []*pb.Report
 	lastNumber   uint64
 	haltCount    int
+	timeLimit    int64
 	shares       map[uint64]float64
 	draw         core.Draw
 	eventKinds   []umbrav1.JobEventKind
@@ -62,6 +63,8 @@ func (h *harness) SendReport(number uint64, report *pb.Report) {
 }
 
 func (h *harness) HaltInstance(uint64) { h.haltCount++ }
+
+func (h *harness) SetTimeLimit(_ uint64, time int64) { h.timeLimit = time }
 
 func (h *harness) SetPowerShare(taskID uint64, share float64) { h.shares[taskID] = share }
 func (h *harness) SendStopSignal(taskID uint64)               { h.signalledIDs = append(h.signalledIDs, taskID) }

@@ -122,5 +122,6 @@ func (c *Cell) setDriverPower(j *job) {
 		}
 		lender.SetPowerCap(j.id, powerCap)
 	}
+	c.publishTimeLimit(j)
 	c.effects.SetPowerShare(j.id, share)
 }

@@ -19,6 +19,40 @@ func (c *Cell) enforceTimeLimit(j *job) {
 	}
 }
 
+// TimeLimiting is an [Effects] whose programs would run on while the agent is stalled.
+type TimeLimiting interface {
+	// SetTimeLimit sets the time, or Never, at which the cell will end a task's driver instance unless an input changes that.
+	SetTimeLimit(taskID uint64, time int64)
+}
+
+// publishTimeLimit follows each change of the job's record or of its work rate.
+func (c *Cell) publishTimeLimit(j *job) {
+	limiter, canLimit := c.effects.(TimeLimiting)
+	if !canLimit || j.task.GetSpec().GetExec() == nil {
+		return
+	}
+	limit, spec := int64(Never), j.task.Spec
+	// The driver might learn of a lifted limit before it learns of the suspension, and resume the job.
+	if j.granted.power == 0 && ledger.IsAtTimeLimit(spec, j.workDone, c.getLedgerTime()) {
+		return
+	}
+	if rate := j.getWorkRate(); rate > 0 {
+		limit = spec.Deadline - c.clockOffset
+		if !spec.MayOverrun {
+			limit = min(limit, c.now+(getMaxWork(spec)-j.workDone)/rate)
+		}
+		for _, segment := range ledger.GetProfile(j.task) {
+			limit = max(limit, segment.End-c.clockOffset)
+		}
+	}
+	limiter.SetTimeLimit(j.id, limit)
+}
+
+// getMaxWork returns the most work that a job with a max_duration is granted.
+func getMaxWork(spec *ledgerpb.Spec) int64 {
+	return spec.Power * max(spec.Duration, spec.MaxDuration+ledger.OverrunGrace)
+}
+
 // reviewTimeout continues an instance that has timed out, once its record has a higher limit.
 // If its job is gone, as after a restart of the agent, or the ledger has adopted it as ended, the timeout becomes an interruption.
 func (c *Cell) reviewTimeout(j *job) {

@@ -42,6 +42,35 @@ func TestProgramWhoseReservationEndsIsEndedOnlyAtItsDeadline(t *testing.T) {
 	}
 }
 
+func TestDriverKnowsWhenItsProgramTimesOut(t *testing.T) {
+	h, task := startProgram(t, func(spec *pb.Spec) { spec.MaxDuration, spec.MinPower = 20*second, watt/2 })
+	expectLimit := func(description string, expected int64) {
+		t.Helper()
+		if h.timeLimit != expected {
+			t.Errorf("%s: time limit = %d ms, expected %d", description, h.timeLimit, expected)
+		}
+	}
+	expectLimit("at the start", 21*second)
+
+	h.elapse(second)
+	task.Reservation = []*pb.Segment{{Start: h.now, End: 5 * second, Power: watt / 2, Heat: watt / 2}}
+	h.put(task)
+	expectLimit("at half power", 41*second)
+
+	task.Spec.Deadline = 30 * second
+	h.put(task)
+	expectLimit("with an earlier deadline", 30*second)
+
+	h.elapse(4 * second)
+	expectLimit("without power", core.Never)
+
+	h.extendReservation(task, 26*second)
+	expectLimit("with power beyond the limit", 31*second)
+
+	h.elapse(27 * second)
+	expectLimit("after the timeout", 31*second)
+}
+
 func TestRaisedLimitRevokesATimeout(t *testing.T) {
 	steps := []func(*harness){
 		func(*harness) {},
