@@ -22,4 +22,16 @@ A child that lives for less than a check, and whose parent ignores `SIGCHLD`, le
 `TestKilledChildIsNoticedBeforeItIsReaped`.
 
 **A regression that stays.** An independent test ran a shell loop of short commands beside a service that the kernel killed again and again. The job restarted at 14 of 20 kills, and failed after 36. The fix is kept,
-since the old bug committed a wrong result. No way to name the victim was tried: `polled-job-takes-other-kill`.
+since the old bug committed a wrong result. It is `polled-job-takes-other-kill`.
+
+**Naming the victim** would end that, and no way was found that an agent without a cgroup has. Such an agent is an ordinary user, or is in a container.
+
+| Option | Outcome |
+| --- | --- |
+| Pass `wait4` to the supervisor, which opens a pidfd for each child before it is reaped, and reads its status later | Tried as far as the interception. With a timer of 10 ms, 50 to 59 of 50,000 calls with `WNOHANG` failed with `EINTR`, against none before, and each took 30 µs instead of 1.2. A shell would miss a child's exit. The status also needs Linux 6.15. |
+| Pass `exit_group` to it, and take every other end for a kill | [Hung a correct program](open-issues-security.md). |
+| Trace every process | A traced thread [queues its ignored signals](bug-thaw-queues-sigchld.md), which shortens writes. |
+| Process accounting or task statistics | Not built: both need a capability on the host. |
+| The kernel's process events | Not built: they reach only the host's own namespaces, and an ordinary user only since Linux 6.6. |
+| The kernel's log | Not built: it usually needs a capability, and names a process that is gone by then. All jobs have one user, so it does not tell them apart. |
+| Shorter intervals | A victim can be reaped within a millisecond, so the reading before a kill cannot be taken on its notification. |

@@ -80,3 +80,30 @@ os._exit(2)`)
 	p.Signal(unix.SIGTERM)
 	p.requireSuccess()
 }
+
+func TestSignalDoesNotInterruptANonblockingLock(t *testing.T) {
+	t.Parallel()
+	if !canListen() {
+		t.Skip("the kernel answers flock where a filter cannot have a listener")
+	}
+	p := startProgram(t, `
+import errno, fcntl, signal
+descriptor = os.open("file", os.O_CREAT)
+signal.signal(signal.SIGALRM, lambda *_: None)
+signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
+for _ in range(100_000):
+    if libc.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB) != 0:
+        print(errno.errorcode[ctypes.get_errno()])
+        break
+signal.setitimer(signal.ITIMER_REAL, 0)`, 64<<20, 1<<20)
+
+	p.requireSuccess()
+
+	var violation error
+	if output := p.readOutput(); output == "EINTR\n" {
+		violation = errors.New("flock with LOCK_NB failed with EINTR, expected success")
+	} else if output != "" {
+		t.Fatalf("output = %q", output)
+	}
+	require.ExpectedFailure(t, "flock-fails-with-eintr", violation)
+}
