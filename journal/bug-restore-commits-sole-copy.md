@@ -16,6 +16,7 @@ That also caused a wrong answer (restore seed 113004192). A second holder proves
 - Copies that the restore has requested prove nothing about producers.
 
 The first sweep of this lost two acknowledged results (seeds 113000636 and 113001785). A cell had stored such a result again under a later epoch, with one copy, and the restore looked only at that version. It now takes the original if that has more copies.
+The next sweep lost a checkpoint whose own cell and one holder were rolled back (seed 113011988). A single copy on another cell than the job's shows that there were more, so it is committed.
 
 **What a restore still commits with fewer than three copies** may have been acknowledged: a version that a holder has marked, one with two copies, or one whose other disks may have been lost. Its outputs may have been read, so no rule can withhold them.
 
@@ -23,5 +24,5 @@ The first sweep of this lost two acknowledged results (seeds 113000636 and 11300
 
 **Cost.** The adoption waits for those transfers. If they fail, the outputs commit after `finish`.
 
-**Tests.** `TestRestoreCopiesTheResultOfAStageBeforeItSucceeds`, `TestRestoreCollectsTheResultOfAStageThatItCouldNotCopy`, `TestRestoreCommitsTheFirstOutputsOfAJobOnlyWithTheirCopies`, `TestCopyThatARestoreRequestsShowsNoSuccessOfAProducer` and `TestRestoreKeepsAResultThatACellHasStoredAgainWithOneCopy`.
+**Tests.** `TestRestoreCopiesTheResultOfAStageBeforeItSucceeds`, `TestRestoreCollectsTheResultOfAStageThatItCouldNotCopy`, `TestRestoreCommitsTheFirstOutputsOfAJobOnlyWithTheirCopies`, `TestRestoreCommitsTheLastCopyOfAFirstCheckpointThatItsCellHasLost`, `TestCopyThatARestoreRequestsShowsNoSuccessOfAProducer` and `TestRestoreKeepsAResultThatACellHasStoredAgainWithOneCopy`.
 Twelve other tests now answer the repeated request for an inventory, with the same assertions.

@@ -19,6 +19,7 @@ const IdentityKey = "ledger-id"
 const lostIdentityKey = "ledger-id-lost-at"
 
 // GetLedgerID returns the time of the first transaction that a planner has committed with an identity, or 0. A restore keeps it.
+// It is negated if that transaction has followed a restore, since a newer backup of the same ledger may have another id.
 func (s *State) GetLedgerID() int64 { return s.getTimeSetting(IdentityKey) }
 
 func (s *State) getTimeSetting(key string) int64 {
@@ -41,10 +42,12 @@ func (s *State) AssignLedgerID(transaction *ledgerpb.Transaction) {
 	addSetting := func(key string, time int64) {
 		transaction.Settings = append(transaction.Settings, &ledgerpb.Setting{Key: key, Value: strconv.AppendInt(nil, time, 10), Revision: transaction.Sequence})
 	}
-	addSetting(IdentityKey, transaction.Time)
+	id := transaction.Time
 	if restoreTime := s.getLastRestoreTime(); restoreTime != 0 {
+		id = -id
 		addSetting(lostIdentityKey, restoreTime)
 	}
+	addSetting(IdentityKey, id)
 }
 
 // CheckLedgerID returns an error unless the data of a cell that has stored cellLedgerID, which may be 0, belongs to this ledger.
@@ -53,7 +56,8 @@ func (s *State) CheckLedgerID(cellLedgerID int64) error {
 	if cellLedgerID == 0 || cellLedgerID == id {
 		return nil
 	}
-	if cellLedgerID <= s.getTimeSetting(lostIdentityKey) || id == 0 && cellLedgerID <= s.getLastRestoreTime() {
+	drawnAt := max(cellLedgerID, -cellLedgerID)
+	if drawnAt <= s.getTimeSetting(lostIdentityKey) || (id == 0 || cellLedgerID < 0) && drawnAt <= s.getLastRestoreTime() {
 		return nil
 	}
 	return fmt.Errorf("its data belongs to ledger_id=%d, and the shard has ledger_id=%d", cellLedgerID, id)

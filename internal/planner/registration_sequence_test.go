@@ -42,7 +42,7 @@ func TestBackupWithoutALedgerIDTakesTheCellsOfItsLostPeriod(t *testing.T) {
 
 	s.register("p0-c0", &pb.Agent{})
 
-	expectEqual(t, "the ledger has an id", s.state.GetLedgerID() > lostID, true)
+	expectEqual(t, "the ledger has an id", -s.state.GetLedgerID() > lostID, true)
 	s.execute(newRegistrationWithLedger(lostID))
 }
 
@@ -65,4 +65,16 @@ func TestCellThatMissesTwoRestoresOfALedgerWithoutAnIDIsTaken(t *testing.T) {
 	s.restore(minute)
 
 	s.execute(newRegistrationWithLedger(lostID))
+}
+
+func TestNewerBackupTakesTheCellThatHasJoinedTheRestoreOfOneWithoutAnID(t *testing.T) {
+	older, newer := newTestShard(t, 0, 0), newTestShard(t, 1, 1)
+	older.restore(minute)
+	older.register("p0-c0", &pb.Agent{})
+	registration := newRegistrationWithLedger(older.state.GetLedgerID())
+	newer.expectRefusal(registration, pb.Refusal_REFUSAL_WRONG_STATE, "another cluster")
+
+	newer.restore(2 * minute)
+
+	newer.execute(registration)
 }

@@ -422,3 +422,14 @@ func TestLostUpdateOfADeadlineKeepsAJobThatHasExitedSinceTheRestore(t *testing.T
 	expectEqual(t, "epoch", s.tasks["job"].Epoch, epoch)
 	s.expectStatus("job", pb.Status_STATUS_STARTED)
 }
+
+func TestRestoreCommitsTheLastCopyOfAFirstCheckpointThatItsCellHasLost(t *testing.T) {
+	s := newTestShard(t, len(restoredCells), 1)
+	task := s.submit("job", 100, minute, 10*hour, asProgram, onCell(restoredCells[1]))
+	s.restore(minute)
+
+	s.sendInventories(nil, withAncestry(withOutputs(newStoredCheckpoint(task, 1, 1, 1), "first"), 7, nil))
+	s.repeatDueInventories()
+
+	expectEqual(t, "committed outputs", s.tasks["job"].Checkpoint.GetOutputCount(), 1)
+}

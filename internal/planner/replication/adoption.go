@@ -240,12 +240,17 @@ func (m *Manager) chooseCheckpoint(task *ledgerpb.Task, candidates []*ledgerpb.L
 }
 
 // precedesFirstAcknowledgement reports whether the inventories show that none of candidates, and none of their ancestors, was acknowledged.
-// Each has one copy, and too few disks are replaced or missing to have had the others.
+// Each is only on the cell that has captured it, and too few disks are replaced or missing to have had the others.
 func (m *Manager) precedesFirstAcknowledgement(task *ledgerpb.Task, candidates []*ledgerpb.ListedVersion) bool {
 	return !slices.ContainsFunc(candidates, func(version *ledgerpb.ListedVersion) bool {
 		ancestry := version.Checkpoint.Ancestry
 		isReleased := version.Exit == nil && len(version.Checkpoint.Content.StateTree) == 0
-		return ancestry == nil || ancestry.AcknowledgedEpoch != 0 || isReleased || countCopies(version) > 1 || 1+m.countLostCopies(task, version) >= ledger.RequiredCopies
+		if ancestry == nil || ancestry.AcknowledgedEpoch != 0 || isReleased || countCopies(version) > 1 {
+			return true
+		}
+		holder := version.Holders[0].Cell
+		isOwnCell := holder == ancestry.ClaimingCell || ledger.MayCollect(task, holder, version.Checkpoint.Content.Epoch) || m.isHeldByItsOwnCell(task, version)
+		return !isOwnCell || 1+m.countLostCopies(task, version) >= ledger.RequiredCopies
 	})
 }
 
