@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 
@@ -51,4 +52,13 @@ func TestOneReportRevokesAServerUnlessMoreServersListItsReporter(t *testing.T) {
 			t.Errorf("%s: isRevoked = %t, expected %t", name, actual, test.expected)
 		}
 	}
+}
+
+// A removed server that someone has recovered while the cluster is only unreachable causes the same list.
+func TestServerThatWasRemovedInALostHistoryIsAccepted(t *testing.T) {
+	var violation error
+	if lists := (revocationLists{{"late", 0}: {"recovered": 5}}); lists.isRevoked(serverIdentity{"recovered", 0}) {
+		violation = errors.New("the recovered server counts as revoked")
+	}
+	require.ExpectedFailure(t, "recovered-server-stays-removed", violation)
 }

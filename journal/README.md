@@ -828,6 +828,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A result that was collected after a recall had no start and no cell | [bug-collected-result-lacks-start](bug-collected-result-lacks-start.md) |
 | A stage avoided the only free cell | [bug-stage-avoids-only-free-cell](bug-stage-avoids-only-free-cell.md) |
 | A shifted window repeated its decision's version | [bug-shifted-window-repeats-version](bug-shifted-window-repeats-version.md) |
+| Which open bugs of restores and clocks can have no fix | [undecidable-histories](undecidable-histories.md) |
 | Sweeps of the workloads with a restore | [restore-sweeps](restore-sweeps.md) |
 | The cell's work for a job was not charged to it | [bug-work-for-jobs-is-uncharged](bug-work-for-jobs-is-uncharged.md) |
 | The agent's overhead took power from the safety share | [bug-overhead-takes-safety-share](bug-overhead-takes-safety-share.md) |

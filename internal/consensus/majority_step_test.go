@@ -119,5 +119,5 @@ func TestReturnToAnErrorThatAllClocksStartedWithIsReported(t *testing.T) {
 	if g.expectLeaderClockError(0); g.nodes["a"].LastClockStep() == nil {
 		err = errors.New("the step forward was followed as a correction, and is not reported")
 	}
-	require.ExpectedFailure(t, "majority-clock-error", err)
+	require.ExpectedFailure(t, "all-clocks-step-forward", err)
 }

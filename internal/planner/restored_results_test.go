@@ -2,6 +2,7 @@ package planner
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -432,4 +433,19 @@ func TestRestoreCommitsTheLastCopyOfAFirstCheckpointThatItsCellHasLost(t *testin
 	s.repeatDueInventories()
 
 	expectEqual(t, "committed outputs", s.tasks["job"].Checkpoint.GetOutputCount(), 1)
+}
+
+func TestRestoreKeepsTheEndOfATaskWithoutData(t *testing.T) {
+	s := newTestShard(t, len(restoredCells), 1)
+	task := s.submit("job", 100, minute, 10*hour)
+	inventory := s.loseCommands(newExitCommand(task, &pb.ExitReport{}))
+	s.restore(minute)
+
+	s.finishRestoreWith(inventory)
+
+	var violation error
+	if status := s.tasks["job"].Status; status != pb.Status_STATUS_SUCCEEDED {
+		violation = fmt.Errorf("status = %v, expected the success", status)
+	}
+	require.ExpectedFailure(t, "restore-forgets-later-work", violation)
 }

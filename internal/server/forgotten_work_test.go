@@ -18,5 +18,5 @@ func TestRestoreKeepsATaskThatWasSubmittedAfterTheBackup(t *testing.T) {
 	c.restoreServers(file, nil, "s0")
 	c.forceRecoveryToFinish()
 
-	require.ExpectedFailure(t, "restore-forgets-later-work", getError(c.tenant.Tasks.GetTask(t.Context(), &umbrav1.GetTaskRequest{RequestId: "later"})))
+	require.ExpectedFailure(t, "restore-lacks-later-calls", getError(c.tenant.Tasks.GetTask(t.Context(), &umbrav1.GetTaskRequest{RequestId: "later"})))
 }
