@@ -55,9 +55,9 @@ func (s *State) checkHosts(old, task *ledgerpb.Task) error {
 }
 
 // checkDependencies requires that a task stops waiting only once all of its dependencies have ended. A restore
-// can make a dependency run again after the task has begun, which its resume point then shows.
+// can make a dependency run again after the task has begun, which its resume point or its result then shows.
 func (s *State) checkDependencies(old, task *ledgerpb.Task) error {
-	if !IsBlocked(old) || IsBlocked(task) || GetResumePoint(task) != nil {
+	if !IsBlocked(old) || IsBlocked(task) || GetResumePoint(task) != nil || !IsStarted(old) && IsCollecting(task) {
 		return nil
 	}
 	if index := slices.IndexFunc(old.Spec.Pipeline.BlockerIds, s.HasTask); index >= 0 {

@@ -80,24 +80,41 @@ func (p *Planner) replaceFence(now int64, cellName string, instance *ledgerpb.In
 	return task
 }
 
-// finishRestore also unblocks each task that has adopted a version. Its dependencies had ended, whatever the
+// finishRestore also unblocks each task that has adopted a version, or is to collect a listed result. Its dependencies had ended, whatever the
 // restore has made of them. It stays blocked only for a producer that must run again to complete its outputs.
 func (p *Planner) finishRestore(now int64, command *ledgerpb.FinishRestoreCommand) *ledgerpb.Result {
-	wasReconciling := p.state.IsReconciling()
+	if !p.state.IsReconciling() {
+		return commit.EmptyResult
+	}
+	var stageIDs []uint64
+	for _, task := range p.state.Tasks() {
+		if ledger.IsBlocked(task) && ledger.GetFencedInstance(task).GetHasExited() && p.replicas.HasUncommittedResult(task) {
+			stageIDs = append(stageIDs, task.Id)
+		}
+	}
 	result := p.replicas.FinishRestore(now, command)
-	if !wasReconciling || p.state.IsReconciling() {
+	if p.state.IsReconciling() {
 		return result
 	}
 	for _, object := range p.state.Objects() {
-		old := p.state.Task(object.Id)
+		if ledger.GetResumePoint(p.state.Task(object.Id)) != nil {
+			stageIDs = append(stageIDs, object.Id)
+		}
+	}
+	slices.Sort(stageIDs)
+	for _, id := range slices.Compact(stageIDs) {
+		old := p.state.Task(id)
 		lacksOutputs := func(id uint64) bool {
 			producer := p.state.Task(id)
 			return producer != nil && ledger.NeedsObject(producer.Spec) && !ledger.IsFailedDependency(old.Spec, producer.RequestId)
 		}
-		if ledger.IsBlocked(old) && ledger.GetResumePoint(old) != nil && !slices.ContainsFunc(old.Spec.Pipeline.BlockerIds, lacksOutputs) {
+		if ledger.IsBlocked(old) && !slices.ContainsFunc(old.Spec.Pipeline.BlockerIds, lacksOutputs) {
 			task := lifecycle.CopyTask(old)
 			p.dependencies.UnblockTask(task)
 			if fenced := ledger.GetFencedInstance(task); !fenced.GetHasExited() || !p.liveness.CollectClaimedResult(now, task, fenced.Cell) {
+				if ledger.GetResumePoint(task) == nil {
+					continue
+				}
 				lifecycle.DeferOrReject(now, task, replication.RestoredCause)
 			}
 			_ = p.committer.CommitTasks(now, task)

@@ -449,3 +449,34 @@ func TestRestoreKeepsTheEndOfATaskWithoutData(t *testing.T) {
 	}
 	require.ExpectedFailure(t, "restore-forgets-later-work", violation)
 }
+
+func TestRestoreCollectsTheUncopiedResultOfAStageThatHasToleratedAFailure(t *testing.T) {
+	s := newTestShard(t, len(restoredCells), 1)
+	s.submit("optional", 100, minute, 10*hour, asProgram, dependingOn())
+	stage := s.submit("stage", 100, minute, 10*hour, asProgram, dependingOn("optional"), func(spec *pb.Spec) {
+		spec.Pipeline.Tolerance = &pb.FailureTolerance{MaxFailedCount: 1}
+	})
+	s.restore(minute)
+	result := withAncestry(newStoredResult(stage, 1, 1, 1, &pb.StoredExit{}), 1, nil)
+	result.FailedDependencyMask = []byte{1}
+	s.offerResult(restoredCells[0], stage.Id, 1)
+	s.sendInventories(nil, result)
+	s.repeatDueInventories()
+
+	s.execute(newFinishCommand(false))
+
+	expectEqual(t, "is collecting", ledger.IsCollecting(s.tasks["stage"]), true)
+	expectEqual(t, "whether the stage is blocked", ledger.IsBlocked(s.tasks["stage"]), false)
+}
+
+func TestRestoreCommitsASingleCopyIfOnlyTwoCellsAreInService(t *testing.T) {
+	s := newTestShard(t, 2, 1)
+	task := s.submit("job", 100, minute, 10*hour, asProgram)
+	s.restore(minute)
+
+	s.sendInventory("p0-c0", &pb.InventoryReport{Versions: []*pb.StoredVersion{withAncestry(withOutputs(newStoredCheckpoint(task, 1, 1, 1), "first"), 1, nil)}})
+	s.sendInventory("p1-c0", &pb.InventoryReport{})
+	s.execute(newFinishCommand(true))
+
+	expectEqual(t, "committed outputs", s.tasks["job"].Checkpoint.GetOutputCount(), 1)
+}

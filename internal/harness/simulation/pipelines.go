@@ -150,7 +150,7 @@ func (l *ledgerChecker) checkPipeline(old, task *ledgerpb.Task) {
 		c.counters["dependencies met"]++
 		if slices.Contains(pipeline.Tolerance.GetFailedRequestIds(), name) && (l.hasEverFailed(name) || slices.ContainsFunc(l.lostRevisions[l.taskIDs[name]], hasEndedWithoutSuccess)) {
 			c.counters["failed dependencies tolerated"]++
-		} else if l.lostEnds[name] && ledger.GetResumePoint(task) != nil {
+		} else if l.lostEnds[name] && (ledger.GetResumePoint(task) != nil || isCollecting(task)) {
 			c.counters["stages resumed behind an end that a restore has lost"]++
 		} else if status := l.findTask(name).GetStatus(); status != ledgerpb.Status_STATUS_SUCCEEDED && len(task.Dispatch.GetProducers()) == 0 {
 			c.Failf("%s started while its dependency %s has %v", task.RequestId, name, status)

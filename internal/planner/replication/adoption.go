@@ -86,6 +86,12 @@ func (m *Manager) hasUnadoptedOutcome(setting *ledgerpb.Setting) bool {
 	return final.GetExit() != nil && chosen == final || chosen.GetCheckpoint().GetOutputCount() > task.Checkpoint.GetOutputCount()
 }
 
+// HasUncommittedResult reports whether task, a live one, could end with a listed result if that had its copies.
+func (m *Manager) HasUncommittedResult(task *ledgerpb.Task) bool {
+	_, final := m.listCandidates(task, m.listHeldVersions(task, decodeListedVersions(m.state.Setting(ledger.MakeListedVersionsKey(task.Id)))))
+	return final.GetExit() != nil
+}
+
 // listHeldVersions returns the versions, from the task's checkpoint on, that a present disk holds.
 // It omits the results of discarded instances, what a cancellation has left unacknowledged, and what cannot enter the task's chain.
 func (m *Manager) listHeldVersions(task *ledgerpb.Task, listed *ledgerpb.ListedVersions) (versions []*ledgerpb.ListedVersion) {
@@ -154,7 +160,10 @@ func (m *Manager) adoptVersions(now int64, old *ledgerpb.Task, versions []*ledge
 	if !hasSameDependencies || hasOtherInputs(task, last) {
 		ledger.UnbindInputs(task)
 	} else if ledger.GetResumePoint(task) == ledger.GetResumePoint(old) {
-		return nil
+		if task.Spec == old.Spec {
+			return nil
+		}
+		return m.committer.Commit(transaction) // Its result is collected without the failed dependencies.
 	}
 	m.syncPoints(task, object)
 	lifecycle.RewindProgress(now, task)
@@ -233,7 +242,7 @@ func (m *Manager) chooseCheckpoint(task *ledgerpb.Task, candidates []*ledgerpb.L
 	requiredCopies, _ := m.state.CountRequiredCopies()
 	// A cancellation would discard a recovery point.
 	if countCopies(chosen) == 1 && requiredCopies > 1 && m.findCancellation(task) == nil && !ledger.HasData(task.Checkpoint.GetContent()) &&
-		(m.canBePoint(chosen, task.Checkpoint) || m.precedesFirstAcknowledgement(task, candidates)) {
+		(m.canBePoint(chosen, task.Checkpoint) || m.precedesFirstAcknowledgement(task, candidates, requiredCopies)) {
 		return nil
 	}
 	return chosen
@@ -241,7 +250,7 @@ func (m *Manager) chooseCheckpoint(task *ledgerpb.Task, candidates []*ledgerpb.L
 
 // precedesFirstAcknowledgement reports whether the inventories show that none of candidates, and none of their ancestors, was acknowledged.
 // Each is only on the cell that has captured it, and too few disks are replaced or missing to have had the others.
-func (m *Manager) precedesFirstAcknowledgement(task *ledgerpb.Task, candidates []*ledgerpb.ListedVersion) bool {
+func (m *Manager) precedesFirstAcknowledgement(task *ledgerpb.Task, candidates []*ledgerpb.ListedVersion, requiredCopies int) bool {
 	return !slices.ContainsFunc(candidates, func(version *ledgerpb.ListedVersion) bool {
 		ancestry := version.Checkpoint.Ancestry
 		isReleased := version.Exit == nil && len(version.Checkpoint.Content.StateTree) == 0
@@ -250,7 +259,7 @@ func (m *Manager) precedesFirstAcknowledgement(task *ledgerpb.Task, candidates [
 		}
 		holder := version.Holders[0].Cell
 		isOwnCell := holder == ancestry.ClaimingCell || ledger.MayCollect(task, holder, version.Checkpoint.Content.Epoch) || m.isHeldByItsOwnCell(task, version)
-		return !isOwnCell || 1+m.countLostCopies(task, version) >= ledger.RequiredCopies
+		return !isOwnCell || 1+int(m.countLostCopies(task, version)) >= requiredCopies
 	})
 }
 
