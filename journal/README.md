@@ -877,3 +877,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A suggested power did not fit, and a suggested deadline flipped | [bug-suggested-power-does-not-fit](bug-suggested-power-does-not-fit.md) |
 | Pages of the manual contradicted each other | [bug-manual-omits-exceptions](bug-manual-omits-exceptions.md) |
 | Most tasks that the mission calls unlikely still finish (open) | [bug-estimates-mislead](bug-estimates-mislead.md) |
+| Tasks went to a shard whose matching cells could not run them | [bug-routing-ignores-matching-cells](bug-routing-ignores-matching-cells.md) |

@@ -10,4 +10,4 @@
 before its deadline. Choosing the earliest contact instead would send every task to one shard.
 The first version counted every platform, and a second independent test showed that a drained one in contact made its shard look timely. Only platforms with a cell for new jobs count now.
 
-**Test.** `TestTaskLeavesAHomeWhoseNextContactIsTooLate`, `TestContactOfADrainedPlatformIsNotTheShardsNextContact` and `TestPressureOfAShardOutOfContactHasItsNextContact`.
+**Test.** `TestTaskLeavesAHomeWhoseNextContactIsTooLate`, `TestContactOfADrainedPlatformIsNotTheShardsNextContact` and `TestClassesOfAShardOutOfContactHaveItsNextContact`.

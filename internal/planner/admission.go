@@ -80,13 +80,21 @@ func (p *Planner) submitTask(now int64, command *ledgerpb.SubmitCommand) *ledger
 	}
 	// A task that needs approval overflows too, since it cannot change shards once it has that.
 	// During a restore, the other shards may not have this shard's epoch floor yet.
-	if command.OverflowTo != nil && !p.state.IsReconciling() && (len(displaced) > 0 || !ledger.IsAccepting(task.Decision.Outcome)) {
+	if command.OverflowTo != nil && !p.state.IsReconciling() && IsOverflowing(command, task.Decision, len(displaced) > 0) {
 		return p.forwardTask(now, command, *command.OverflowTo)
 	}
 	transaction := p.committer.NewTransaction(now, append(displaced, task)...)
 	profiles.RecordSubmission(p.state, transaction, task)
 	p.dependencies.MarkFailedProducers(transaction, task, p.finishedTasks)
 	return p.committer.CommitResult(transaction, result)
+}
+
+// IsOverflowing reports whether a task with decision at its home goes to the shard command.OverflowTo.
+func IsOverflowing(command *ledgerpb.SubmitCommand, decision *ledgerpb.Decision, displacesTasks bool) bool {
+	if command.OverflowsOnlyIfUnlikely {
+		return decision.Outcome == umbrav1.Outcome_OUTCOME_REJECTED || decision.WindowUnlikely
+	}
+	return displacesTasks || !ledger.IsAccepting(decision.Outcome)
 }
 
 // checkPins returns the refusal of a command whose inputs were pinned until deadline, or nil.

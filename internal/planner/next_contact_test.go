@@ -4,9 +4,18 @@ import (
 	"testing"
 
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
-func TestPressureOfAShardOutOfContactHasItsNextContact(t *testing.T) {
+func (d *dataPlane) findServiceTime() int64 {
+	first := int64(timeline.Forever)
+	for _, class := range d.planner.ListCellClasses(d.now) {
+		first = min(first, class.JobServiceAt)
+	}
+	return first
+}
+
+func TestClassesOfAShardOutOfContactHaveItsNextContact(t *testing.T) {
 	d := newDataPlane(t, 2, 1)
 	expected := d.now + 10*minute
 	for platform, gapLength := range map[string]int64{"p0": 20 * minute, "p1": 10 * minute} {
@@ -15,8 +24,8 @@ func TestPressureOfAShardOutOfContactHasItsNextContact(t *testing.T) {
 	}
 	d.advance(4 * second)
 
-	if actual := d.planner.MeasurePressure(d.now).NextContactAt; actual != expected {
-		t.Errorf("NextContactAt = %d, expected %d", actual, expected)
+	if actual := d.findServiceTime(); actual != expected {
+		t.Errorf("service time = %d, expected %d", actual, expected)
 	}
 }
 
@@ -28,7 +37,7 @@ func TestContactOfADrainedPlatformIsNotTheShardsNextContact(t *testing.T) {
 	d.silencePlatform("p0")
 	d.advance(4 * second)
 
-	if actual := d.planner.MeasurePressure(d.now).NextContactAt; actual != expected {
-		t.Errorf("NextContactAt = %d, expected %d", actual, expected)
+	if actual := d.findServiceTime(); actual != expected {
+		t.Errorf("service time = %d, expected %d", actual, expected)
 	}
 }

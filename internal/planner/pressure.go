@@ -1,11 +1,7 @@
 package planner
 
 import (
-	"slices"
-
-	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/planner/estimates"
-	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
 // Pressure summarizes a shard for the servers that choose where a task overflows. journal/sharding.md has the figures.
@@ -16,8 +12,6 @@ type Pressure struct {
 	Permille int64
 	// MaxCellPower is the highest present limit of a schedulable cell. It is 0 if there is none.
 	MaxCellPower int64
-	// NextContactAt is the first planned contact while every platform is in a planned gap, and otherwise 0.
-	NextContactAt int64
 }
 
 const (
@@ -29,6 +23,8 @@ const (
 type cachedPressure struct {
 	Pressure
 	period int64
+	// classesPeriod is that of fleet.cellClasses.
+	classesPeriod int64
 }
 
 // MeasurePressure changes nothing that a decision depends on.
@@ -49,27 +45,7 @@ func (p *Planner) MeasurePressure(now int64) Pressure {
 			result.MaxCellPower = max(result.MaxCellPower, step.Limit.Power)
 		}
 	}
-	if result.MaxCellPower == 0 {
-		result.NextContactAt = p.findNextContact(now)
-	}
 	result.Permille = 1000*f.queuedWatts/max(1, estimates.ToWatts(f.capacity.Power)) - 1000*freeWatts/max(1, limitWatts)
-	f.pressure = cachedPressure{result, now / pressureLifetime}
+	f.pressure.Pressure, f.pressure.period = result, now/pressureLifetime
 	return result
-}
-
-// findNextContact returns the first planned contact of any platform with a cell for new jobs, timeline.Forever if none follows, or 0 during one.
-func (p *Planner) findNextContact(now int64) int64 {
-	contactAt := int64(timeline.Forever)
-	isInService := func(cell *ledger.Cell) bool {
-		return ledger.IsSchedulableAtContact(cell.Record) && !cell.Record.Cordoned
-	}
-	for _, platform := range p.replicas.ListPlatforms() {
-		if !platform.IsGround() && slices.ContainsFunc(platform.Cells, isInService) {
-			contactAt = min(contactAt, p.state.GetNextContact(platform.Name, now))
-		}
-	}
-	if contactAt <= now {
-		return 0
-	}
-	return contactAt
 }

@@ -1,8 +1,6 @@
 package planner
 
 import (
-	"slices"
-
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -105,49 +103,6 @@ func (f *fleet) sampleSelection(now int64, task *ledgerpb.Task, selected *select
 		}
 	}
 	s.visitSome(members, s.remaining, visit)
-}
-
-func describeCapabilities(cell *ledgerpb.Cell) *ledgerpb.CellClass {
-	return &ledgerpb.CellClass{Platform: cell.Platform, Labels: cell.Agent.GetLabels(), Devices: cell.Agent.GetDevices()}
-}
-
-// ListCellClasses returns the distinct capabilities of the cells of each platform. The result must not be modified.
-func (p *Planner) ListCellClasses() []*ledgerpb.CellClass {
-	f := &p.fleet
-	if f.cellClasses != nil {
-		return f.cellClasses
-	}
-	classes, bestKnown := map[*cellGroup]*ledgerpb.CellClass{}, f.all.ratings.GetBest(Never)
-	for _, cell := range f.all.members {
-		class := classes[cell.group]
-		if class == nil {
-			class = describeCapabilities(cell.Record)
-			classes[cell.group], f.cellClasses = class, append(f.cellClasses, class)
-		}
-		addRating(class, cell.rating.Min(bestKnown))
-	}
-	return f.cellClasses
-}
-
-func addRating(class *ledgerpb.CellClass, load timeline.Load) {
-	rating := &ledgerpb.CellRating{Power: load.Power, Heat: load.Heat, MemoryBytes: load.Get(timeline.Memory), StorageBytes: load.Get(timeline.Storage)}
-	if load == (timeline.Load{}) || slices.ContainsFunc(class.Ratings, func(other *ledgerpb.CellRating) bool { return toLoad(class, rating).FitsIn(toLoad(class, other)) }) {
-		return
-	}
-	class.Ratings = append(slices.DeleteFunc(class.Ratings, func(other *ledgerpb.CellRating) bool { return toLoad(class, other).FitsIn(toLoad(class, rating)) }), rating)
-}
-
-func toLoad(class *ledgerpb.CellClass, rating *ledgerpb.CellRating) timeline.Load {
-	load := timeline.NewFootprintLoad(rating.MemoryBytes, rating.StorageBytes, ledger.MaxTasksPerCell, ledger.WholeDevice*class.Devices.GetCount())
-	load.Power, load.Heat = rating.Power, rating.Heat
-	return load
-}
-
-// IsWithinClassRating reports whether a cell of class is large enough for the job at power.
-func IsWithinClassRating(spec *ledgerpb.Spec, power int64, class *ledgerpb.CellClass) bool {
-	demand := timeline.Demand{Load: lifecycle.GetLoad(spec)}
-	requirement := getMinRequirement(spec).GetFootprint().Plus(demand.ScaleLoad(power))
-	return slices.ContainsFunc(class.Ratings, func(rating *ledgerpb.CellRating) bool { return requirement.FitsIn(toLoad(class, rating)) })
 }
 
 // resetSelections is called when a cell, its capabilities or its rating changes.

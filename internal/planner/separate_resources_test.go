@@ -178,7 +178,7 @@ func TestCellClassListsTheRatingsThatNoOtherCellReaches(t *testing.T) {
 		agent.BootId, agent.MemoryBytes, agent.StorageBytes = agent.BootId+1, size.Get(timeline.Memory), size.Get(timeline.Storage)
 		s.register(name, agent)
 	}
-	class := s.planner.ListCellClasses()[0]
+	class := s.planner.ListCellClasses(s.now)[0]
 
 	expectEqual(t, "rating count", len(class.Ratings), 2)
 	expectEqual(t, "64 bytes of memory fit", IsWithinClassRating(&pb.Spec{Power: 1, MinPower: 1, MemoryBytes: 64}, 1, class), true)

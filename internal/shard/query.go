@@ -54,8 +54,8 @@ func (c *Core) queryState(query *shardpb.Query, page store.Page, result *shardpb
 	switch kind := query.Kind.(type) {
 	case nil:
 		pressure := c.planner.MeasurePressure(result.Time)
-		result.PressurePermille, result.MaxCellPower, result.NextContactAt = pressure.Permille, pressure.MaxCellPower, pressure.NextContactAt
-		result.CellClasses = c.planner.ListCellClasses()
+		result.PressurePermille, result.MaxCellPower = pressure.Permille, pressure.MaxCellPower
+		result.CellClasses = c.planner.ListCellClasses(result.Time)
 		result.HasSchedulableCell = pressure.MaxCellPower > 0
 		result.ExpiryCutoff = state.ComputeRetention(result.Time).ComputeCutoffs().Output
 	case *shardpb.Query_FeedAfter:

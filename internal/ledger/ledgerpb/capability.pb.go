@@ -199,7 +199,13 @@ type CellClass struct {
 	Labels   []*Label               `protobuf:"bytes,2,rep,name=labels,proto3" json:"labels,omitempty"`
 	Devices  *Devices               `protobuf:"bytes,3,opt,name=devices,proto3" json:"devices,omitempty"`
 	// Those that no other cell of the class reaches in every resource. A ground cell has none.
-	Ratings       []*CellRating `protobuf:"bytes,4,rep,name=ratings,proto3" json:"ratings,omitempty"`
+	Ratings []*CellRating `protobuf:"bytes,4,rep,name=ratings,proto3" json:"ratings,omitempty"`
+	// The first time at which a cell of the class is expected to take a synthetic job, a program, and one in process mode. Each is 0 if a cell does now.
+	JobServiceAt         int64 `protobuf:"varint,5,opt,name=job_service_at,json=jobServiceAt,proto3" json:"job_service_at,omitempty"`
+	ProgramServiceAt     int64 `protobuf:"varint,6,opt,name=program_service_at,json=programServiceAt,proto3" json:"program_service_at,omitempty"`
+	ProcessModeServiceAt int64 `protobuf:"varint,7,opt,name=process_mode_service_at,json=processModeServiceAt,proto3" json:"process_mode_service_at,omitempty"`
+	// What its cells in service have free, without the vacancies that another reaches in every resource.
+	Vacancies     []*CellRating `protobuf:"bytes,8,rep,name=vacancies,proto3" json:"vacancies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,15 +268,44 @@ func (x *CellClass) GetRatings() []*CellRating {
 	return nil
 }
 
-// CellRating is the most that a cell can ever provide.
+func (x *CellClass) GetJobServiceAt() int64 {
+	if x != nil {
+		return x.JobServiceAt
+	}
+	return 0
+}
+
+func (x *CellClass) GetProgramServiceAt() int64 {
+	if x != nil {
+		return x.ProgramServiceAt
+	}
+	return 0
+}
+
+func (x *CellClass) GetProcessModeServiceAt() int64 {
+	if x != nil {
+		return x.ProcessModeServiceAt
+	}
+	return 0
+}
+
+func (x *CellClass) GetVacancies() []*CellRating {
+	if x != nil {
+		return x.Vacancies
+	}
+	return nil
+}
+
+// CellRating is the most that a cell can provide.
 type CellRating struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Power         int64                  `protobuf:"varint,1,opt,name=power,proto3" json:"power,omitempty"`
-	Heat          int64                  `protobuf:"varint,2,opt,name=heat,proto3" json:"heat,omitempty"`
-	MemoryBytes   int64                  `protobuf:"varint,3,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
-	StorageBytes  int64                  `protobuf:"varint,4,opt,name=storage_bytes,json=storageBytes,proto3" json:"storage_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Power             int64                  `protobuf:"varint,1,opt,name=power,proto3" json:"power,omitempty"`
+	Heat              int64                  `protobuf:"varint,2,opt,name=heat,proto3" json:"heat,omitempty"`
+	MemoryBytes       int64                  `protobuf:"varint,3,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	StorageBytes      int64                  `protobuf:"varint,4,opt,name=storage_bytes,json=storageBytes,proto3" json:"storage_bytes,omitempty"`
+	DeviceThousandths int64                  `protobuf:"varint,5,opt,name=device_thousandths,json=deviceThousandths,proto3" json:"device_thousandths,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CellRating) Reset() {
@@ -331,6 +366,13 @@ func (x *CellRating) GetStorageBytes() int64 {
 	return 0
 }
 
+func (x *CellRating) GetDeviceThousandths() int64 {
+	if x != nil {
+		return x.DeviceThousandths
+	}
+	return 0
+}
+
 var File_ledger_ledgerpb_capability_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_capability_proto_rawDesc = "" +
@@ -345,18 +387,23 @@ const file_ledger_ledgerpb_capability_proto_rawDesc = "" +
 	"\x05power\x18\x03 \x01(\x03R\x05power\"E\n" +
 	"\rDeviceRequest\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12 \n" +
-	"\vthousandths\x18\x02 \x01(\x03R\vthousandths\"\xb9\x01\n" +
+	"\vthousandths\x18\x02 \x01(\x03R\vthousandths\"\xfc\x02\n" +
 	"\tCellClass\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12+\n" +
 	"\x06labels\x18\x02 \x03(\v2\x13.umbra.ledger.LabelR\x06labels\x12/\n" +
 	"\adevices\x18\x03 \x01(\v2\x15.umbra.ledger.DevicesR\adevices\x122\n" +
-	"\aratings\x18\x04 \x03(\v2\x18.umbra.ledger.CellRatingR\aratings\"~\n" +
+	"\aratings\x18\x04 \x03(\v2\x18.umbra.ledger.CellRatingR\aratings\x12$\n" +
+	"\x0ejob_service_at\x18\x05 \x01(\x03R\fjobServiceAt\x12,\n" +
+	"\x12program_service_at\x18\x06 \x01(\x03R\x10programServiceAt\x125\n" +
+	"\x17process_mode_service_at\x18\a \x01(\x03R\x14processModeServiceAt\x126\n" +
+	"\tvacancies\x18\b \x03(\v2\x18.umbra.ledger.CellRatingR\tvacancies\"\xad\x01\n" +
 	"\n" +
 	"CellRating\x12\x14\n" +
 	"\x05power\x18\x01 \x01(\x03R\x05power\x12\x12\n" +
 	"\x04heat\x18\x02 \x01(\x03R\x04heat\x12!\n" +
 	"\fmemory_bytes\x18\x03 \x01(\x03R\vmemoryBytes\x12#\n" +
-	"\rstorage_bytes\x18\x04 \x01(\x03R\fstorageBytesB:Z8github.com/kobalt-orbital/umbra/internal/ledger/ledgerpbb\x06proto3"
+	"\rstorage_bytes\x18\x04 \x01(\x03R\fstorageBytes\x12-\n" +
+	"\x12device_thousandths\x18\x05 \x01(\x03R\x11deviceThousandthsB:Z8github.com/kobalt-orbital/umbra/internal/ledger/ledgerpbb\x06proto3"
 
 var (
 	file_ledger_ledgerpb_capability_proto_rawDescOnce sync.Once
@@ -382,11 +429,12 @@ var file_ledger_ledgerpb_capability_proto_depIdxs = []int32{
 	0, // 0: umbra.ledger.CellClass.labels:type_name -> umbra.ledger.Label
 	1, // 1: umbra.ledger.CellClass.devices:type_name -> umbra.ledger.Devices
 	4, // 2: umbra.ledger.CellClass.ratings:type_name -> umbra.ledger.CellRating
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 3: umbra.ledger.CellClass.vacancies:type_name -> umbra.ledger.CellRating
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_capability_proto_init() }

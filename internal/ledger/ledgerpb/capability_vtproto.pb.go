@@ -190,6 +190,33 @@ func (m *CellClass) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Vacancies) > 0 {
+		for iNdEx := len(m.Vacancies) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Vacancies[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x42
+		}
+	}
+	if m.ProcessModeServiceAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProcessModeServiceAt))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.ProgramServiceAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProgramServiceAt))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.JobServiceAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.JobServiceAt))
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Ratings) > 0 {
 		for iNdEx := len(m.Ratings) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Ratings[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -263,6 +290,11 @@ func (m *CellRating) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DeviceThousandths != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeviceThousandths))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.StorageBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StorageBytes))
@@ -368,6 +400,21 @@ func (m *CellClass) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.JobServiceAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.JobServiceAt))
+	}
+	if m.ProgramServiceAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ProgramServiceAt))
+	}
+	if m.ProcessModeServiceAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ProcessModeServiceAt))
+	}
+	if len(m.Vacancies) > 0 {
+		for _, e := range m.Vacancies {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -389,6 +436,9 @@ func (m *CellRating) SizeVT() (n int) {
 	}
 	if m.StorageBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StorageBytes))
+	}
+	if m.DeviceThousandths != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeviceThousandths))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -897,6 +947,97 @@ func (m *CellClass) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JobServiceAt", wireType)
+			}
+			m.JobServiceAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.JobServiceAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProgramServiceAt", wireType)
+			}
+			m.ProgramServiceAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProgramServiceAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProcessModeServiceAt", wireType)
+			}
+			m.ProcessModeServiceAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProcessModeServiceAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Vacancies", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Vacancies = append(m.Vacancies, &CellRating{})
+			if err := m.Vacancies[len(m.Vacancies)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1020,6 +1161,25 @@ func (m *CellRating) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StorageBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeviceThousandths", wireType)
+			}
+			m.DeviceThousandths = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeviceThousandths |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -738,6 +738,8 @@ type SubmitCommand struct {
 	ForwardTo *uint32 `protobuf:"varint,4,opt,name=forward_to,json=forwardTo,proto3,oneof" json:"forward_to,omitempty"`
 	// If set, the home shard commits a pointer to this shard when it cannot start the task now.
 	OverflowTo *uint32 `protobuf:"varint,5,opt,name=overflow_to,json=overflowTo,proto3,oneof" json:"overflow_to,omitempty"`
+	// The shard overflow_to may be no better, so the task overflows only if the home does not expect to finish it.
+	OverflowsOnlyIfUnlikely bool `protobuf:"varint,122,opt,name=overflows_only_if_unlikely,json=overflowsOnlyIfUnlikely,proto3" json:"overflows_only_if_unlikely,omitempty"`
 	// The version of the slot table by which the command was routed.
 	SlotTableVersion uint64 `protobuf:"varint,6,opt,name=slot_table_version,json=slotTableVersion,proto3" json:"slot_table_version,omitempty"`
 	// The request's owner is settled: forward_to, or else this shard. A pointer here that names another is obsolete.
@@ -819,6 +821,13 @@ func (x *SubmitCommand) GetOverflowTo() uint32 {
 		return *x.OverflowTo
 	}
 	return 0
+}
+
+func (x *SubmitCommand) GetOverflowsOnlyIfUnlikely() bool {
+	if x != nil {
+		return x.OverflowsOnlyIfUnlikely
+	}
+	return false
 }
 
 func (x *SubmitCommand) GetSlotTableVersion() uint64 {
@@ -1904,7 +1913,7 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\aTaskKey\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\tR\trequestId\"\x92\x04\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\"\xcf\x04\n" +
 	"\rSubmitCommand\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -1913,7 +1922,8 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\n" +
 	"forward_to\x18\x04 \x01(\rH\x00R\tforwardTo\x88\x01\x01\x12$\n" +
 	"\voverflow_to\x18\x05 \x01(\rH\x01R\n" +
-	"overflowTo\x88\x01\x01\x12,\n" +
+	"overflowTo\x88\x01\x01\x12;\n" +
+	"\x1aoverflows_only_if_unlikely\x18z \x01(\bR\x17overflowsOnlyIfUnlikely\x12,\n" +
 	"\x12slot_table_version\x18\x06 \x01(\x04R\x10slotTableVersion\x12\x1b\n" +
 	"\thas_owner\x18\a \x01(\bR\bhasOwner\x12/\n" +
 	"\x14may_have_other_owner\x18\b \x01(\bR\x11mayHaveOtherOwner\x12/\n" +

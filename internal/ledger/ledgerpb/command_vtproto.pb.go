@@ -788,6 +788,18 @@ func (m *SubmitCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OverflowsOnlyIfUnlikely {
+		i--
+		if m.OverflowsOnlyIfUnlikely {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.IsTransfer {
 		i--
 		if m.IsTransfer {
@@ -2289,6 +2301,9 @@ func (m *SubmitCommand) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsTransfer {
+		n += 3
+	}
+	if m.OverflowsOnlyIfUnlikely {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -4320,6 +4335,26 @@ func (m *SubmitCommand) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsTransfer = bool(v != 0)
+		case 122:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OverflowsOnlyIfUnlikely", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OverflowsOnlyIfUnlikely = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -32,6 +32,31 @@ func isSelected(class *ledgerpb.CellClass, spec *ledgerpb.Spec) bool {
 	return (len(spec.Platforms) == 0 || slices.Contains(spec.Platforms, class.Platform)) && ledger.MeetsRequirements(class, spec)
 }
 
+// hasClass reports whether the last probe of shard has shown a class that spec selects, and that matches.
+func (r *Router) hasClass(shard uint32, spec *ledgerpb.Spec, matches func(*ledgerpb.CellClass) bool) bool {
+	classes := r.shardHealth[shard].cellClasses.Load()
+	return classes != nil && slices.ContainsFunc(*classes, func(class *ledgerpb.CellClass) bool { return isSelected(class, spec) && matches(class) })
+}
+
+// isInServiceBy reports whether shard has a cell that could run spec, and that is in service now or is expected to be by the time latest.
+// That is assumed before the shard's first probe, and during a restore, whose cells are about to return.
+func (r *Router) isInServiceBy(shard uint32, spec *ledgerpb.Spec, latest int64) bool {
+	health := &r.shardHealth[shard]
+	return health.cellClasses.Load() == nil || health.isReconciling.Load() || r.hasClass(shard, spec, func(class *ledgerpb.CellClass) bool {
+		return planner.GetServiceTime(spec, class) <= max(0, latest) && planner.IsWithinClassRating(spec, spec.MinPower, class)
+	})
+}
+
+// hasVacancy reports whether the last probe of shard has shown a cell that could start spec.
+func (r *Router) hasVacancy(shard uint32, spec *ledgerpb.Spec) bool {
+	return r.hasClass(shard, spec, func(class *ledgerpb.CellClass) bool { return planner.HasClassVacancy(spec, class) })
+}
+
+// isIdleWithoutVacancy reports whether shard has idle power, but no cell that could start spec.
+func (r *Router) isIdleWithoutVacancy(shard uint32, spec *ledgerpb.Spec) bool {
+	return r.shardHealth[shard].pressure.Load() <= idlePressure && !r.hasVacancy(shard, spec)
+}
+
 // compareCellSize reports whether the last probe of shard has shown a cell that spec may use and that is large enough at power, or only smaller ones.
 // Both are false for a shard without such a cell, and before its first probe.
 func (r *Router) compareCellSize(shard uint32, spec *ledgerpb.Spec, power int64) (isLargeEnough, isTooSmall bool) {
@@ -114,7 +139,13 @@ func (r *Router) refreshCapabilities(ctx context.Context, submissions []*Entry) 
 
 func (r *Router) lacksCapableShard(current *directory.View, entry *Entry) bool {
 	spec := entry.Command.Spec
-	return entry.Command.GroupOwner == nil && spec != nil && (ledger.HasRequirements(spec) && len(r.listCapableShards(current, spec)) == 0 || r.lacksLargeShard(current, spec))
+	return entry.Command.GroupOwner == nil && spec != nil && (ledger.HasRequirements(spec) && len(r.listCapableShards(current, spec)) == 0 || r.lacksLargeShard(current, spec) || r.lacksEngine(current, spec))
+}
+
+// lacksEngine reports whether spec needs process mode, which the last probes have shown on no cell.
+func (r *Router) lacksEngine(current *directory.View, spec *ledgerpb.Spec) bool {
+	hasEngine := func(class *ledgerpb.CellClass) bool { return class.ProcessModeServiceAt != timeline.Forever }
+	return ledger.HasProcessLayout(spec) && !slices.ContainsFunc(current.PopulatedShards, func(shard uint32) bool { return r.hasClass(shard, spec, hasEngine) })
 }
 
 // refuseUnroutable finishes those of submissions for which refreshCapabilities fails, and returns the others.

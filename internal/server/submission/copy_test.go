@@ -11,10 +11,10 @@ import (
 )
 
 func TestCopyWithoutRouteKeepsEveryOtherField(t *testing.T) {
-	routeFields := []protoreflect.Name{"forward_to", "overflow_to", "has_owner", "may_have_other_owner", "ownership", "is_transfer"}
+	routeFields := []protoreflect.Name{"forward_to", "overflow_to", "overflows_only_if_unlikely", "has_owner", "may_have_other_owner", "ownership", "is_transfer"}
 	submit := &ledgerpb.SubmitCommand{
 		Tenant: "a", RequestId: "task", Spec: &ledgerpb.Spec{Power: 1}, SlotTableVersion: 2, SubmissionDeadline: 3, GroupOwner: new(uint32(4)),
-		ForwardTo: new(uint32(5)), OverflowTo: new(uint32(6)), HasOwner: true, MayHaveOtherOwner: true, Ownership: &ledgerpb.Ownership{}, IsTransfer: true,
+		ForwardTo: new(uint32(5)), OverflowTo: new(uint32(6)), HasOwner: true, MayHaveOtherOwner: true, Ownership: &ledgerpb.Ownership{}, IsTransfer: true, OverflowsOnlyIfUnlikely: true,
 	}
 	expected := proto.CloneOf(submit).ProtoReflect()
 	fields := expected.Descriptor().Fields()

@@ -239,12 +239,7 @@ func (r *Router) chooseGroupOwner(ctx context.Context, group groupName, members 
 	}
 	shards = narrowShards(narrowShards(shards, current.StorageShards), r.ListEligibleShards(current, first.Spec))
 	err := r.probeUnlessAnyHasCells(ctx, shards)
-	if !slices.ContainsFunc(shards, func(shard uint32) bool { return r.shardHealth[shard].hasCells.Load() }) {
-		for _, entry := range members {
-			shards = r.narrowToTimelyShards(shards, entry.Command.Spec)
-		}
-	}
-	return r.chooseGroupShard(group, shards), err
+	return r.chooseGroupShard(group, shards, members), err
 }
 
 // ExtendPointers makes the pointers that lead to task and to its group last for a later deadline.

@@ -4,7 +4,10 @@ import (
 	"fmt"
 	"testing"
 
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
 func TestNewGroupAvoidsAShardWithoutCells(t *testing.T) {
@@ -23,7 +26,33 @@ func TestNewGroupAvoidsAShardWithoutCells(t *testing.T) {
 			router.RecordProbe(1, test.probe)
 		}
 		for index := range 20 {
-			groupCount += int(router.chooseGroupShard(groupName{"tenant", fmt.Sprint(index)}, []uint32{0, 1}))
+			groupCount += int(router.chooseGroupShard(groupName{"tenant", fmt.Sprint(index)}, []uint32{0, 1}, nil))
+		}
+		if (groupCount > 0) != test.isChosen {
+			t.Errorf("%s: the shard got %d of 20 groups, expected any: %v", name, groupCount, test.isChosen)
+		}
+	}
+}
+
+func TestNewGroupAvoidsAShardWhoseMatchingCellsCannotRunIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		change   func(*ledgerpb.CellClass)
+		isChosen bool
+	}{
+		"in service":             {func(*ledgerpb.CellClass) {}, true},
+		"in a gap":               {func(class *ledgerpb.CellClass) { class.ProcessModeServiceAt = 50 }, false},
+		"drained, or no engine":  {func(class *ledgerpb.CellClass) { class.ProcessModeServiceAt = timeline.Forever }, false},
+		"devices that draw more": {func(class *ledgerpb.CellClass) { class.Devices.Power = 700 }, false},
+	} {
+		router, class, groupCount := &Router{}, newDeviceClass("p1"), 0
+		test.change(class)
+		router.RecordProbe(0, &shardpb.QueryResult{MaxCellPower: 1, CellClasses: []*ledgerpb.CellClass{newDeviceClass("p0")}})
+		router.RecordProbe(1, &shardpb.QueryResult{MaxCellPower: 1, CellClasses: []*ledgerpb.CellClass{newClass("p2", 0), class}})
+		spec := newDeviceSpec()
+		spec.Exec, spec.CheckpointMode = &umbrav1.ExecJob{}, umbrav1.CheckpointMode_CHECKPOINT_MODE_PROCESS
+		members := []*Entry{{Command: &ledgerpb.SubmitCommand{Spec: spec}}}
+		for index := range 20 {
+			groupCount += int(router.chooseGroupShard(groupName{"tenant", fmt.Sprint(index)}, []uint32{0, 1}, members))
 		}
 		if (groupCount > 0) != test.isChosen {
 			t.Errorf("%s: the shard got %d of 20 groups, expected any: %v", name, groupCount, test.isChosen)

@@ -3,8 +3,8 @@ package submission
 import (
 	"context"
 
-	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
 
@@ -33,12 +33,12 @@ func (r *Router) PlanSubmission(ctx context.Context, submit *ledgerpb.SubmitComm
 	}
 	var home uint32
 	current, route := r.LoadView(), copyWithoutRoute(submit)
-	if eligible := r.ListEligibleShards(current, submit.Spec); len(eligible) > 0 {
+	if eligible := r.narrowToTimelyShards(r.ListEligibleShards(current, submit.Spec), submit.Spec); len(eligible) > 0 {
 		home, _ = r.SelectShard(eligible, submit.Spec.MinPower)
 	}
 	r.routeSubmission(current, route, home)
 	result, err := r.Shards.Execute(ctx, home, command)
-	if err != nil || route.OverflowTo == nil || ledger.IsAccepting(result.Task.Decision.Outcome) {
+	if err != nil || route.OverflowTo == nil || !planner.IsOverflowing(route, result.Task.Decision, false) {
 		return result, err
 	}
 	return r.Shards.Execute(ctx, *route.OverflowTo, command)

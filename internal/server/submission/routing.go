@@ -29,8 +29,7 @@ type shardHealth struct {
 	// maxCellPower is 0 for a new shard until its agents connect.
 	pressure, maxCellPower atomic.Int64
 	ledgerTime             atomic.Int64
-	// nextContactAt is planner.Pressure.NextContactAt.
-	nextContactAt atomic.Int64
+	isReconciling          atomic.Bool
 	// cellClasses is nil before the first probe.
 	cellClasses atomic.Pointer[[]*ledgerpb.CellClass]
 }
@@ -52,7 +51,7 @@ func (r *Router) RecordProbe(shard uint32, result *shardpb.QueryResult) {
 		health.cellClasses.Store(&result.CellClasses)
 		health.pressure.Store(result.PressurePermille)
 		health.maxCellPower.Store(result.MaxCellPower)
-		health.nextContactAt.Store(result.NextContactAt)
+		health.isReconciling.Store(result.Reconciling)
 		health.hasCells.Store(result.MaxCellPower > 0 || result.Reconciling)
 	}
 }
@@ -76,15 +75,11 @@ func (r *Router) probeUnlessAnyHasCells(ctx context.Context, shards []uint32) er
 	return err
 }
 
-// narrowToTimelyShards returns shards without those whose next contact is too late for spec, unless no available one remains.
-// A shard with a cell in service, or that is being restored, always remains. The result must not be modified.
+// narrowToTimelyShards returns shards without those on which no cell that spec may use is in service in time, unless no available one remains.
+// The result must not be modified.
 func (r *Router) narrowToTimelyShards(shards []uint32, spec *ledgerpb.Spec) []uint32 {
-	isLate := func(shard uint32) bool {
-		health := &r.shardHealth[shard]
-		contactAt := health.nextContactAt.Load()
-		return contactAt != 0 && contactAt > spec.Deadline-spec.Duration && !health.hasCells.Load()
-	}
-	if !slices.ContainsFunc(shards, isLate) {
+	isLate := func(shard uint32) bool { return !r.isInServiceBy(shard, spec, spec.Deadline-spec.Duration) }
+	if len(shards) < 2 || !slices.ContainsFunc(shards, isLate) {
 		return shards
 	}
 	if timely := slices.DeleteFunc(slices.Clone(shards), isLate); slices.ContainsFunc(timely, r.IsAvailable) {
@@ -93,13 +88,24 @@ func (r *Router) narrowToTimelyShards(shards []uint32, spec *ledgerpb.Spec) []ui
 	return shards
 }
 
-// chooseGroupShard returns the one of shards that decides a new group. While that shard has a cell in service,
+// chooseGroupShard returns the one of shards that decides a new group with members. While that shard has cells in service for them,
 // the choice depends only on the name and the layout, so a pointer that a restore has lost is made again.
-func (r *Router) chooseGroupShard(group groupName, shards []uint32) uint32 {
+func (r *Router) chooseGroupShard(group groupName, shards []uint32, members []*Entry) uint32 {
 	hash := slot.Compute(group.tenant, group.name)
 	lacksCells := func(shard uint32) bool { return !r.shardHealth[shard].hasCells.Load() }
-	if lacksCells(shards[hash%len(shards)]) {
-		shards = narrowShards(shards, slices.DeleteFunc(slices.Clone(shards), lacksCells))
+	delaysMember := func(shard uint32) bool {
+		return lacksCells(shard) || slices.ContainsFunc(members, func(entry *Entry) bool { return !r.isInServiceBy(shard, entry.Command.Spec, 0) })
+	}
+	if len(shards) == 1 || !delaysMember(shards[hash%len(shards)]) {
+		return shards[hash%len(shards)]
+	}
+	for _, entry := range members {
+		shards = r.narrowToTimelyShards(shards, entry.Command.Spec)
+	}
+	for _, isWorse := range []func(uint32) bool{delaysMember, lacksCells} {
+		if isWorse(shards[hash%len(shards)]) {
+			shards = narrowShards(shards, slices.DeleteFunc(slices.Clone(shards), isWorse))
+		}
 	}
 	return shards[hash%len(shards)]
 }
@@ -132,12 +138,19 @@ func (r *Router) routeSubmission(current *directory.View, submit *ledgerpb.Submi
 	if len(eligible) == 0 {
 		return
 	}
-	minPower := submit.Spec.MinPower
-	other, isAvailable := r.SelectShard(eligible, minPower, home)
-	if !slices.Contains(eligible, home) {
+	spec, isHomeEligible := submit.Spec, slices.Contains(eligible, home)
+	// The pressure of a shard says little about the few cells that such a task may use.
+	isRestricted := len(spec.Platforms) > 0 || ledger.HasRequirements(spec) || ledger.HasProcessLayout(spec)
+	hasVacancy := func(shard uint32) bool { return shard != home && r.IsAvailable(shard) && r.hasVacancy(shard, spec) }
+	isVacant := isRestricted && slices.ContainsFunc(eligible, hasVacancy)
+	if isVacant {
+		eligible = slices.DeleteFunc(slices.Clone(eligible), func(shard uint32) bool { return !hasVacancy(shard) })
+	}
+	other, isAvailable := r.SelectShard(eligible, spec.MinPower, home)
+	if !isHomeEligible {
 		submit.ForwardTo = new(other)
-	} else if isAvailable && r.shardHealth[other].rank(minPower) <= max(idlePressure, r.shardHealth[home].rank(minPower)-overflowMargin) {
-		submit.OverflowTo = new(other)
+	} else if isAvailable && (isVacant || r.shardHealth[other].rank(spec.MinPower) <= max(idlePressure, r.shardHealth[home].rank(spec.MinPower)-overflowMargin)) {
+		submit.OverflowTo, submit.OverflowsOnlyIfUnlikely = new(other), !isVacant && (isRestricted || r.isIdleWithoutVacancy(other, spec))
 	}
 }
 

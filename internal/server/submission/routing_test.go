@@ -11,6 +11,50 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
 
+func newClass(platform string, serviceAt int64) *ledgerpb.CellClass {
+	return &ledgerpb.CellClass{Platform: platform, JobServiceAt: serviceAt, Ratings: []*ledgerpb.CellRating{{Power: 1000}}}
+}
+
+func newDeviceClass(platform string) *ledgerpb.CellClass {
+	class := newClass(platform, 0)
+	class.Devices, class.Ratings[0].DeviceThousandths = &ledgerpb.Devices{Kind: "gpu", Count: 1, Power: 60}, 1000
+	class.Ratings[0].MemoryBytes, class.Ratings[0].StorageBytes = 1<<40, 1<<40
+	return class
+}
+
+func newDeviceSpec() *ledgerpb.Spec {
+	return &ledgerpb.Spec{Power: 400, MinPower: 400, Duration: 10, Deadline: 100, Resources: &ledgerpb.DeviceRequest{Kind: "gpu", Thousandths: 1000}}
+}
+
+func TestTaskWithADeviceOverflowsByTheCellsThatHaveOne(t *testing.T) {
+	view := directory.NewView(directory.Directory{Directory: &directorypb.Directory{
+		Shards: []*directorypb.Shard{{}, {}}, Platforms: map[string]uint32{"p0": 0, "p1": 1, "p2": 1},
+	}})
+	for name, test := range map[string]struct {
+		pressure, serviceAt                   int64
+		isVacant, isOffered, isOnlyIfUnlikely bool
+	}{
+		"a free device on a busy shard":  {900, 0, true, true, false},
+		"a busy device on an idle shard": {-900, 0, false, true, true},
+		"a busy device on a busy shard":  {900, 0, false, false, false},
+		"a device in a long gap":         {-900, 91, false, false, false},
+	} {
+		router, class := &Router{DrawIndex: func(int) int { return 0 }}, newDeviceClass("p1")
+		if class.JobServiceAt = test.serviceAt; test.isVacant {
+			class.Vacancies = class.Ratings
+		}
+		router.RecordProbe(0, &shardpb.QueryResult{MaxCellPower: 1000, CellClasses: []*ledgerpb.CellClass{newDeviceClass("p0")}})
+		router.RecordProbe(1, &shardpb.QueryResult{MaxCellPower: 1000, PressurePermille: test.pressure, CellClasses: []*ledgerpb.CellClass{class, newClass("p2", 0)}})
+		submit := &ledgerpb.SubmitCommand{Spec: newDeviceSpec()}
+
+		router.routeSubmission(view, submit, 0)
+
+		if isOffered := submit.GetOverflowTo() == 1; isOffered != test.isOffered || submit.OverflowsOnlyIfUnlikely != test.isOnlyIfUnlikely || submit.ForwardTo != nil {
+			t.Errorf("%s: command = {%v}, expected isOffered=%t, isOnlyIfUnlikely=%t", name, submit, test.isOffered, test.isOnlyIfUnlikely)
+		}
+	}
+}
+
 func TestOverflowIsOfferedOnlyToAShardThatServesTheTaskBetter(t *testing.T) {
 	newProbe := func(pressure, maxCellWatts int64) *shardpb.QueryResult {
 		return &shardpb.QueryResult{PressurePermille: pressure, MaxCellPower: 1000 * maxCellWatts}
@@ -42,6 +86,9 @@ func TestOverflowIsOfferedOnlyToAShardThatServesTheTaskBetter(t *testing.T) {
 }
 
 func TestTaskLeavesAHomeWhoseNextContactIsTooLate(t *testing.T) {
+	newProbe := func(contactAt int64, isReconciling bool) *shardpb.QueryResult {
+		return &shardpb.QueryResult{CellClasses: []*ledgerpb.CellClass{newClass("p0", contactAt)}, Reconciling: isReconciling}
+	}
 	view := directory.NewView(directory.Directory{Directory: &directorypb.Directory{
 		Shards: []*directorypb.Shard{{}, {}}, Platforms: map[string]uint32{"p0": 0, "p1": 1},
 	}})
@@ -49,16 +96,16 @@ func TestTaskLeavesAHomeWhoseNextContactIsTooLate(t *testing.T) {
 		home, other *shardpb.QueryResult
 		isForwarded bool
 	}{
-		"a late home":                       {&shardpb.QueryResult{NextContactAt: 91}, &shardpb.QueryResult{NextContactAt: 50}, true},
-		"a home that is later, but in time": {&shardpb.QueryResult{NextContactAt: 90}, &shardpb.QueryResult{NextContactAt: 50}, false},
-		"two late shards":                   {&shardpb.QueryResult{NextContactAt: 200}, &shardpb.QueryResult{NextContactAt: 100}, false},
-		"a home that is being restored":     {&shardpb.QueryResult{NextContactAt: 200, Reconciling: true}, &shardpb.QueryResult{NextContactAt: 50}, false},
-		"a shard that has failed its probe": {&shardpb.QueryResult{NextContactAt: 200}, nil, false},
+		"a late home":                       {newProbe(91, false), newProbe(50, false), true},
+		"a home that is later, but in time": {newProbe(90, false), newProbe(50, false), false},
+		"two late shards":                   {newProbe(200, false), newProbe(100, false), false},
+		"a home that is being restored":     {newProbe(200, true), newProbe(50, false), false},
+		"a shard that has failed its probe": {newProbe(200, false), nil, false},
 	} {
 		router := &Router{DrawIndex: func(int) int { return 0 }}
 		router.RecordProbe(0, test.home)
 		router.RecordProbe(1, test.other)
-		submit := &ledgerpb.SubmitCommand{Spec: &ledgerpb.Spec{MinPower: 1, Duration: 10, Deadline: 100}}
+		submit := &ledgerpb.SubmitCommand{Spec: &ledgerpb.Spec{Power: 1, MinPower: 1, Duration: 10, Deadline: 100}}
 		router.routeSubmission(view, submit, 0)
 		if isForwarded := submit.GetForwardTo() == 1; isForwarded != test.isForwarded {
 			t.Errorf("%s: command = {%v}, expected isForwarded=%t", name, submit, test.isForwarded)

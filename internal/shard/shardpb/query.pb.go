@@ -733,7 +733,6 @@ type QueryResult struct {
 	HasSchedulableCell bool  `protobuf:"varint,17,opt,name=has_schedulable_cell,json=hasSchedulableCell,proto3" json:"has_schedulable_cell,omitempty"`
 	PressurePermille   int64 `protobuf:"zigzag64,18,opt,name=pressure_permille,json=pressurePermille,proto3" json:"pressure_permille,omitempty"`
 	MaxCellPower       int64 `protobuf:"varint,19,opt,name=max_cell_power,json=maxCellPower,proto3" json:"max_cell_power,omitempty"`
-	NextContactAt      int64 `protobuf:"varint,710,opt,name=next_contact_at,json=nextContactAt,proto3" json:"next_contact_at,omitempty"`
 	// Some of the tenants that their share of a quota has held back.
 	QuotaLimitedTenants []string `protobuf:"bytes,30,rep,name=quota_limited_tenants,json=quotaLimitedTenants,proto3" json:"quota_limited_tenants,omitempty"`
 	// The recorded calls that found no task.
@@ -911,13 +910,6 @@ func (x *QueryResult) GetPressurePermille() int64 {
 func (x *QueryResult) GetMaxCellPower() int64 {
 	if x != nil {
 		return x.MaxCellPower
-	}
-	return 0
-}
-
-func (x *QueryResult) GetNextContactAt() int64 {
-	if x != nil {
-		return x.NextContactAt
 	}
 	return 0
 }
@@ -1429,7 +1421,7 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"9\n" +
 	"\vArtifactKey\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\xce\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xa5\n" +
 	"\n" +
 	"\vQueryResult\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
@@ -1451,8 +1443,7 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\vreconciling\x18\x10 \x01(\bR\vreconciling\x120\n" +
 	"\x14has_schedulable_cell\x18\x11 \x01(\bR\x12hasSchedulableCell\x12+\n" +
 	"\x11pressure_permille\x18\x12 \x01(\x12R\x10pressurePermille\x12$\n" +
-	"\x0emax_cell_power\x18\x13 \x01(\x03R\fmaxCellPower\x12'\n" +
-	"\x0fnext_contact_at\x18\xc6\x05 \x01(\x03R\rnextContactAt\x122\n" +
+	"\x0emax_cell_power\x18\x13 \x01(\x03R\fmaxCellPower\x122\n" +
 	"\x15quota_limited_tenants\x18\x1e \x03(\tR\x13quotaLimitedTenants\x12;\n" +
 	"\rrefused_calls\x18x \x03(\v2\x16.umbra.ledger.TaskCallR\frefusedCalls\x12#\n" +
 	"\rexpiry_cutoff\x18y \x01(\x03R\fexpiryCutoff\x12\"\n" +

@@ -784,13 +784,6 @@ func (m *QueryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.NextContactAt != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextContactAt))
-		i--
-		dAtA[i] = 0x2c
-		i--
-		dAtA[i] = 0xb0
-	}
 	if m.LedgerId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LedgerId))
 		i--
@@ -2132,9 +2125,6 @@ func (m *QueryResult) SizeVT() (n int) {
 	}
 	if m.LedgerId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LedgerId))
-	}
-	if m.NextContactAt != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextContactAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4561,25 +4551,6 @@ func (m *QueryResult) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LedgerId |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 710:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NextContactAt", wireType)
-			}
-			m.NextContactAt = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.NextContactAt |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
