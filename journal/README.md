@@ -878,3 +878,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Pages of the manual contradicted each other | [bug-manual-omits-exceptions](bug-manual-omits-exceptions.md) |
 | Most tasks that the mission calls unlikely still finish (open) | [bug-estimates-mislead](bug-estimates-mislead.md) |
 | Tasks went to a shard whose matching cells could not run them | [bug-routing-ignores-matching-cells](bug-routing-ignores-matching-cells.md) |
+| In a crosslink gap, tasks started where they could not fetch their inputs | [bug-placement-ignores-input-reach](bug-placement-ignores-input-reach.md) |
+| A dispatched job never started if its gap began during its staging | [bug-staging-needs-servers-in-gap](bug-staging-needs-servers-in-gap.md) |

@@ -120,3 +120,51 @@ func TestEvacuationKeepsCrosslinkThatDelivers(t *testing.T) {
 		}
 	}
 }
+
+// submitReader stores an artifact on p0 alone, begins a gap of 10 minutes in the crosslink of isolatedPlatform, and submits a task that reads the artifact.
+func (d *dataPlane) submitReader(isolatedPlatform string, prepare func()) uint64 {
+	d.Helper()
+	commit := &pb.CommitArtifact{Content: &pb.Content{Sequence: 1, ResultTree: []byte("tree"), ResultBytes: 5}}
+	create := &pb.CreateArtifact{SizeBytes: 5, OriginCell: "p0-c0", PlatformOnly: true}
+	for _, replica := range d.changeArtifact(&pb.ArtifactCommand{Kind: &pb.ArtifactCommand_Create{Create: create}}, pb.Refusal_REFUSAL_NONE).Replicas {
+		commit.Receipts = append(commit.Receipts, &pb.Receipt{Cell: replica.Cell, Grant: replica.Grant})
+	}
+	d.changeArtifact(&pb.ArtifactCommand{Kind: &pb.ArtifactCommand_Commit{Commit: commit}}, pb.Refusal_REFUSAL_NONE)
+	spec := ledger.CopyMessage(d.state.Task(d.submitStoppableProgram(hour, false, func(spec *pb.Spec) { spec.Platforms = nil })).Spec)
+	spec.Cells, spec.Inputs = []string{"p1-c1"}, []*pb.Input{{Artifact: "scene", Path: "scene", SizeBytes: 5}}
+	d.replaceLinkPlan(&pb.LinkPlan{Platform: isolatedPlatform, Crosslink: d.listAlternatingSteps(0, 10*minute)})
+	prepare()
+	return d.execute(&pb.Command{Kind: &pb.Command_Submit{Submit: &pb.SubmitCommand{Tenant: "tenant", RequestId: "reader", Spec: spec}}}, pb.Refusal_REFUSAL_NONE).Task.Id
+}
+
+func TestTaskStartsWhereItCanReachItsInput(t *testing.T) {
+	for isolatedPlatform, isExpected := range map[string]func(cell string) bool{
+		"p0": func(cell string) bool { return !isOffP0(cell) },
+		"p1": func(cell string) bool { return !strings.HasPrefix(cell, "p1") },
+	} {
+		d := newFleetWithGroundCells(t)
+
+		task := d.state.Task(d.submitReader(isolatedPlatform, func() {}))
+
+		if !ledger.IsStarted(task) || !isExpected(task.Cell) {
+			t.Errorf("with %s isolated, the task has status %v on cell %q", isolatedPlatform, task.Status, task.Cell)
+		}
+	}
+}
+
+func TestTaskWaitsForTheCrosslinkToItsInput(t *testing.T) {
+	d := newDataPlane(t, 3, 3)
+	id := d.submitReader("p0", func() {
+		for _, cell := range []string{"p0-c0", "p0-c1", "p0-c2"} {
+			d.execute(&pb.Command{Kind: &pb.Command_CordonCell{CordonCell: cell}}, pb.Refusal_REFUSAL_NONE)
+		}
+	})
+
+	d.advance(10*minute - second)
+	hasStartedInGap := ledger.IsStarted(d.state.Task(id))
+	d.advance(6 * second)
+
+	if task := d.state.Task(id); hasStartedInGap || !ledger.IsStarted(task) {
+		t.Errorf("hasStartedInGap = %t, task = %v, expected it to start within 5 s of the gap's end", hasStartedInGap, task)
+	}
+}

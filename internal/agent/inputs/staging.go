@@ -9,8 +9,11 @@ import (
 	"path/filepath"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/driver"
@@ -20,6 +23,8 @@ import (
 
 const (
 	maxConcurrentFetches = 8
+	// relocationTimeout is how long a staging waits for newer sources than it has. It exceeds three round trips of the slowest link.
+	relocationTimeout = 5 * time.Second
 	// unpackedName is the directory of an unpacked archive in its cache entry.
 	unpackedName = "files"
 )
@@ -41,8 +46,11 @@ type Staging struct {
 	// archives has an element for each of the spec's inputs, which is empty unless that is unpacked.
 	archives []measuredArchive
 	// sources has the path in the cache of each staged input.
-	sources       []string
-	receivedBytes atomic.Int64
+	sources []string
+	// located has the servers' last answer for each input, and isLocationStale says that a fetch has failed since.
+	located         []*agentpb.InputSource
+	isLocationStale bool
+	receivedBytes   atomic.Int64
 }
 
 // NewStaging returns a Staging whose inputs are in cache.
@@ -60,6 +68,7 @@ func (s *Staging) Stage(ctx context.Context, task *ledgerpb.Task, job *driver.Jo
 	inputs := task.Spec.Inputs
 	if s.entries == nil {
 		s.entries, s.sources, s.archives = make([]*entry, len(inputs)), make([]string, len(inputs)), make([]measuredArchive, len(inputs))
+		s.located = make([]*agentpb.InputSource, len(inputs))
 	}
 	for index, input := range inputs {
 		if source := s.ProducerSources[input.TaskId]; source != nil && s.entries[index] == nil {
@@ -117,9 +126,7 @@ func (s *Staging) visitInputs(ctx context.Context, task *ledgerpb.Task, visit in
 			first++
 			continue
 		}
-		sources, err := s.network.LocateInputs(ctx, &agentpb.LocateInputsRequest{
-			Task: &ledgerpb.TaskKey{Tenant: task.Tenant, RequestId: task.RequestId}, FirstIndex: uint32(first),
-		})
+		sources, err := s.locateInputs(ctx, task, first)
 		if err != nil {
 			return err
 		}
@@ -136,11 +143,38 @@ func (s *Staging) visitInputs(ctx context.Context, task *ledgerpb.Task, visit in
 			}
 		}
 		if err := fetches.Wait(); err != nil {
+			s.isLocationStale = true
 			return err
 		}
 		first += len(sources)
 	}
 	return nil
+}
+
+// locateInputs returns the sources of some inputs, from the index first on. Since a gap can begin at any time, it asks the
+// servers again only after a failed fetch, and keeps their last answer if they do not respond.
+func (s *Staging) locateInputs(ctx context.Context, task *ledgerpb.Task, first int) ([]*agentpb.InputSource, error) {
+	known := s.located[first:]
+	if end := slices.IndexFunc(known, func(source *agentpb.InputSource) bool { return source == nil || source.IsPending }); end >= 0 {
+		known = known[:end]
+	}
+	if len(known) > 0 && !s.isLocationStale {
+		return known, nil
+	} else if len(known) > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, relocationTimeout)
+		defer cancel()
+	}
+	sources, err := s.network.LocateInputs(ctx, &agentpb.LocateInputsRequest{
+		Task: &ledgerpb.TaskKey{Tenant: task.Tenant, RequestId: task.RequestId}, FirstIndex: uint32(first),
+	})
+	if code := status.Code(err); len(known) > 0 && (code == codes.Unavailable || code == codes.DeadlineExceeded) {
+		return known, nil
+	} else if err == nil {
+		copy(s.located[first:], sources)
+		s.isLocationStale = false
+	}
+	return sources, err
 }
 
 // acquireMountPoints returns an entry that all tasks with the same paths share.

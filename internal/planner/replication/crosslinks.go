@@ -56,14 +56,53 @@ func (m *Manager) recordLinkSuccess(holders []string) {
 	}
 }
 
-// isBlockedByIsolation reports whether a new instance of the task should avoid cell, whose platform could neither fetch nor deliver its data.
-// It may still move within that platform, and start there if it is allowed on no platform with a crosslink.
+// canReachInputs reports whether the cells of platform can fetch the task's first inputs now. isKnown is false if
+// the platform is isolated, and the shard knows no copy of one of them.
+func (m *Manager) canReachInputs(now int64, task *ledgerpb.Task, platform *Platform) (isReachable, isKnown bool) {
+	inputs, isIsolated := task.Spec.Inputs, platform.IsIsolated(now)
+	isInReach := func(cell string) bool {
+		holder := m.FindPlatformOf(cell)
+		return holder == platform || holder != nil && (holder.IsGround() || !isIsolated && !holder.IsIsolated(now))
+	}
+	isKnown = !isIsolated || len(inputs) <= maxLocatedInputCount
+	for _, input := range inputs[:min(len(inputs), maxLocatedInputCount)] {
+		replicas := m.findInputObject(task.Tenant, input).GetReplicas()
+		switch {
+		case slices.ContainsFunc(replicas, func(replica *ledgerpb.Replica) bool { return m.state.HasCopy(replica) && isInReach(replica.Cell) }):
+		case slices.ContainsFunc(m.inputLocations.findLocations(task.Tenant, input), func(location inputLocation) bool { return m.FindPlatformOf(location.cell) == platform }):
+		case slices.ContainsFunc(replicas, m.state.HasCopy):
+			return false, true
+		case isIsolated:
+			isKnown = false
+		}
+	}
+	return true, isKnown
+}
+
+// isBlockedByIsolation reports whether a new instance of the task should avoid cell, whose platform could not fetch or not deliver its data.
+// It may still move within that platform, and start there if no platform that it allows is better off.
 func (m *Manager) isBlockedByIsolation(now int64, task *ledgerpb.Task, cell *ledger.Cell) bool {
 	platform := m.platforms.find(cell.Record.Platform)
-	if !platform.IsIsolated(now) || ledger.IsStarted(task) && m.FindPlatformOf(task.Cell) == platform {
+	if ledger.IsStarted(task) && m.FindPlatformOf(task.Cell) == platform {
 		return false
 	}
-	fetchesData := len(task.Spec.Inputs) > 0 || ledger.HasData(ledger.GetResumePoint(task).GetContent())
+	isAllowed := func(other *Platform) bool {
+		return !other.IsGround() && (len(task.Spec.Platforms) == 0 || slices.Contains(task.Spec.Platforms, other.Name))
+	}
+	reachesInputs := func(other *Platform) bool {
+		isReachable, isKnown := m.canReachInputs(now, task, other)
+		return isReachable && isKnown
+	}
+	isReachable, isKnown := m.canReachInputs(now, task, platform)
+	// The platform of a recovery point has staged the inputs before, and no other may have that point.
+	hasRunThere := len(ledger.GetPoints(task)) > 0 && slices.ContainsFunc(ledger.GetResumePoint(task).GetHolders(), func(name string) bool { return m.FindPlatformOf(name) == platform })
+	if !isReachable && !hasRunThere && slices.ContainsFunc(m.platforms, func(other *Platform) bool { return isAllowed(other) && reachesInputs(other) }) {
+		return true
+	}
+	if !platform.IsIsolated(now) {
+		return false
+	}
+	fetchesData := !isReachable || !isKnown || ledger.HasData(ledger.GetResumePoint(task).GetContent())
 	if contact := ledger.FindNextContact(cell.GetLinkPlan().GetCrosslink(), now); !fetchesData && now < contact && contact < task.Spec.Deadline {
 		return false // Its result waits for the planned contact.
 	}
@@ -77,7 +116,7 @@ func (m *Manager) isBlockedByIsolation(now int64, task *ledgerpb.Task, cell *led
 		return false
 	}
 	return slices.ContainsFunc(m.platforms, func(other *Platform) bool {
-		return !other.IsIsolated(now) && !other.IsGround() && (len(task.Spec.Platforms) == 0 || slices.Contains(task.Spec.Platforms, other.Name))
+		return !other.IsIsolated(now) && isAllowed(other) && (!isReachable || reachesInputs(other))
 	})
 }
 
