@@ -880,3 +880,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Tasks went to a shard whose matching cells could not run them | [bug-routing-ignores-matching-cells](bug-routing-ignores-matching-cells.md) |
 | In a crosslink gap, tasks started where they could not fetch their inputs | [bug-placement-ignores-input-reach](bug-placement-ignores-input-reach.md) |
 | A dispatched job never started if its gap began during its staging | [bug-staging-needs-servers-in-gap](bug-staging-needs-servers-in-gap.md) |
+| Importing the next contacts prevented the dispatch for the next gap | [bug-import-ends-present-contact](bug-import-ends-present-contact.md) |

@@ -84,7 +84,8 @@ func newLinkImportCommand() *cobra.Command {
 			return err
 		}
 		defer file.Close()
-		steps, err := readContacts(file, time.Now())
+		now := time.Now()
+		steps, err := readContacts(file, now)
 		if err != nil {
 			return fmt.Errorf("%s: %w", arguments[0], err)
 		}
@@ -99,9 +100,9 @@ func newLinkImportCommand() *cobra.Command {
 		}
 		for _, plan := range result.Plans {
 			if *isCrosslink {
-				plan.Crosslink = steps[plan.Platform]
+				plan.Crosslink = keepPresentContact(plan.Crosslink, steps[plan.Platform], now)
 			} else {
-				plan.GroundLink = steps[plan.Platform]
+				plan.GroundLink = keepPresentContact(plan.GroundLink, steps[plan.Platform], now)
 			}
 			if _, err := cluster.Fleet.SetLinkPlan(command.Context(), &umbrav1.SetLinkPlanRequest{Platform: plan.Platform, GroundLink: plan.GroundLink, Crosslink: plan.Crosslink}); err != nil {
 				return err

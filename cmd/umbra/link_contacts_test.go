@@ -5,6 +5,11 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 )
 
 func TestReadContactsMergesOverlapsAndNamesErrors(t *testing.T) {
@@ -29,6 +34,31 @@ func TestReadContactsMergesOverlapsAndNamesErrors(t *testing.T) {
 		}
 		if actual.String() != expected {
 			t.Errorf("readContacts(%.80q) = %q, expected %q", text, actual.String(), expected)
+		}
+	}
+}
+
+func TestImportKeepsTheContactInProgress(t *testing.T) {
+	now := time.Unix(100, 0)
+	// Each pair is a start in seconds, and a rate.
+	toSteps := func(pairs [][2]int64) (steps []*umbrav1.LinkStep) {
+		for _, pair := range pairs {
+			steps = append(steps, &umbrav1.LinkStep{Start: timestamppb.New(time.Unix(pair[0], 0)), BitsPerSecond: pair[1]})
+		}
+		return steps
+	}
+	later := [][2]int64{{100, 0}, {200, 7}, {300, 0}}
+	for name, test := range map[string]struct{ previous, next, expected [][2]int64 }{
+		"a contact in progress":   {[][2]int64{{50, 5}, {150, 0}, {160, 5}, {170, 0}}, later, [][2]int64{{50, 5}, {150, 0}, {200, 7}, {300, 0}}},
+		"one that meets the next": {[][2]int64{{50, 5}, {250, 0}}, later, [][2]int64{{50, 5}, {200, 7}, {300, 0}}},
+		"one that the file has":   {[][2]int64{{50, 5}, {150, 0}}, [][2]int64{{90, 7}, {120, 0}}, [][2]int64{{90, 7}, {120, 0}}},
+		"one without an end":      {[][2]int64{{50, 5}}, later, later},
+		"a gap":                   {[][2]int64{{50, 0}, {150, 5}, {160, 0}}, later, later},
+		"no plan":                 {nil, later, later},
+	} {
+		actual := keepPresentContact(toSteps(test.previous), toSteps(test.next), now)
+		if !proto.Equal(&umbrav1.LinkPlan{GroundLink: actual}, &umbrav1.LinkPlan{GroundLink: toSteps(test.expected)}) {
+			t.Errorf("%s: steps = %v, expected %v", name, actual, test.expected)
 		}
 	}
 }
