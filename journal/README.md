@@ -881,3 +881,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | In a crosslink gap, tasks started where they could not fetch their inputs | [bug-placement-ignores-input-reach](bug-placement-ignores-input-reach.md) |
 | A dispatched job never started if its gap began during its staging | [bug-staging-needs-servers-in-gap](bug-staging-needs-servers-in-gap.md) |
 | Importing the next contacts prevented the dispatch for the next gap | [bug-import-ends-present-contact](bug-import-ends-present-contact.md) |
+| An urgent task was rejected behind jobs with a day of slack | [bug-urgent-task-waits-behind-slack](bug-urgent-task-waits-behind-slack.md) |
+| A wide pipeline postponed jobs too late for its rounds | [bug-wide-pipeline-starts-too-late](bug-wide-pipeline-starts-too-late.md) |

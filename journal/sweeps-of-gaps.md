@@ -37,8 +37,8 @@ The planner alone ran 150 sets of one to three pipelines on 2 to 6 cells. Each h
 | The same, with a long backlog of them | 150 | 147 |
 
 The last row is no fault of pipelines: a single task with the same urgency is rejected too, since in a long backlog a task for which the plan has no start postpones no running job, whatever its slack.
-It is open as `urgent-task-waits-behind-slack`. Four failures of the two rows above were traced. In two, a wide level needed more rounds than "Needed by" allows for. In two, the latest start of the pipeline
-came before its first waiting task was urgent, so it was rejected without having tried to postpone a job. Both are open as `wide-pipeline-starts-too-late`. No fix of either name was tried.
+It is [`urgent-task-waits-behind-slack`](bug-urgent-task-waits-behind-slack.md). Four failures of the two rows above were traced. In two, a wide level needed more rounds than "Needed by" allows for. In two, the latest start of the pipeline
+came before its first waiting task was urgent, so it was rejected without having tried to postpone a job. Both are [`wide-pipeline-starts-too-late`](bug-wide-pipeline-starts-too-late.md).
 
 ## At de06f548
 

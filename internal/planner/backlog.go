@@ -53,6 +53,7 @@ type waiter struct {
 	isSelected       bool
 	isLarge          bool
 	isStarted        bool
+	isStage          bool
 	hasDeadlineCount bool
 	// isOverdue is set once its estimated start has passed. Power is then not what it waits for, so the plan no longer counts it against others.
 	isOverdue bool
@@ -121,7 +122,7 @@ func (p *Planner) newWaiter(task *ledgerpb.Task, owner *tenant) *waiter {
 		id: task.Id, owner: owner, tier: tierUnqueued, rank: computeRank(task), request: computeRequest(task), memoryBytes: spec.MemoryBytes,
 		minPower: minLoad.Power, minHeat: minLoad.Heat, power: spec.Power, heat: spec.Heat, work: computeWaitingWork(task), end: spec.Deadline,
 		sizeClass: int8(estimates.GetSizeClass(minLoad.Power)), isSelected: isSelectedByDecision(task), minRun: int16(computeMinRun(spec)), isLarge: p.fleet.isLarge(spec),
-		isStarted: ledger.IsStarted(task), devices: spec.Resources.GetThousandths(), priority: int8(getQuotaPriority(task)),
+		isStarted: ledger.IsStarted(task), isStage: isPipelineStage(task), devices: spec.Resources.GetThousandths(), priority: int8(getQuotaPriority(task)),
 	}
 	if task.Epoch == 0 { // No cell has its object yet.
 		w.storageBytes = ledger.ComputeReservedBytes(spec)

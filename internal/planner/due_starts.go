@@ -16,7 +16,7 @@ func getDueTime(task *ledgerpb.Task) int64 {
 	decision := task.Decision
 	// The window of a decision without an estimate ends at the deadline.
 	hasEstimate := decision != nil && !decision.WindowReserved && !decision.WindowUnlikely && decision.WindowEnd < task.Spec.Deadline
-	if !hasEstimate || task.StartedAt != 0 || task.NeededBy != 0 || ledger.ContinuesPipeline(task) {
+	if !hasEstimate || task.StartedAt != 0 || isPipelineStage(task) {
 		return Never
 	}
 	return decision.WindowStart

@@ -59,16 +59,21 @@ func (p *Planner) reserveLargeTasks(now int64, cell *cellEntry) {
 	}
 }
 
-// listExpiringWaiters returns the first waiters of each of the cell's queues that have neither an instance nor a window, and
-// expire before end. They are in order of tier, and then the largest first, since small ones fit around it.
-func (p *Planner) listExpiringWaiters(cell *cellEntry, end int64) (waiters []*waiter) {
+// listCellQueues returns the queues whose waiters may use the cell.
+func (p *Planner) listCellQueues(cell *cellEntry) []*waitQueues {
 	pools := []*waitQueues{&cell.platform.queues, &p.fleet.all.queues}
 	for _, constrained := range cell.group.pools {
 		if constrained.hasWaitersFor(cell) {
 			pools = append(pools, &constrained.queues)
 		}
 	}
-	for _, queues := range pools {
+	return pools
+}
+
+// listExpiringWaiters returns the first waiters of each of the cell's queues that have neither an instance nor a window, and
+// expire before end. They are in order of tier, and then the largest first, since small ones fit around it.
+func (p *Planner) listExpiringWaiters(cell *cellEntry, end int64) (waiters []*waiter) {
+	for _, queues := range p.listCellQueues(cell) {
 		for w := range queues.listFirstWaiters(len(queues.rows)) {
 			if w.reservedCell == nil && w.end-w.work/w.power < end {
 				waiters = append(waiters, w)

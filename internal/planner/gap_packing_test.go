@@ -24,7 +24,7 @@ func TestLargeTaskIsPlacedBeforeTheHorizonOpens(t *testing.T) {
 			t.Parallel()
 			s := newTestShard(t, 1, 1)
 			s.setLinkPlanSetting(&pb.LinkPlan{Platform: "p0", GroundLink: []*pb.LinkStep{{Start: s.now + 100*second}, {Start: s.now + 200*second, BitsPerSecond: 1e9}}})
-			s.submitMany("flexible", 17, 100, 300*second, hour)
+			s.submitMany("flexible", 17, 100, 300*second, 15*minute)
 			s.submit("waiter", testCase.powerWatts, 20*second, testCase.deadline)
 
 			s.advance(10 * second)

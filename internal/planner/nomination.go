@@ -136,10 +136,14 @@ func (p *Planner) nominatePlacement(now int64, task *ledgerpb.Task, owner *tenan
 		return nominee
 	}
 
-	// 2. Ask the plan. In a long backlog, a task goes on only if it is due, is selected and urgent, has precedence, or has work to lose: its own or its pipeline's.
+	// 2. Ask the plan. A task that is due, or cannot wait for it, postpones jobs with slack to start now.
+	// In a long backlog, any other goes on only if it is selected and urgent, has precedence, or has work to lose: its own or its pipeline's.
 	start := p.estimateStart(now, lifecycle.ComputeExpiry(task), task, owner)
 	rank := p.classifyTask(task, owner)
 	if plan := p.planDueStart(now, task, owner, rank, start); plan != nil {
+		return p.nominateIncoming(now, plan, task)
+	}
+	if plan := p.planSlackStart(now, task, rank, start); plan != nil {
 		return p.nominateIncoming(now, plan, task)
 	}
 	hasPrecedence := rank == ledger.RankCritical || p.isBelowFairShare(task.Spec, owner)

@@ -350,7 +350,7 @@ func TestWidePipelinePostponesJobsWithSlackInTimeForAllOfItsRounds(t *testing.T)
 
 	s.advance(130 * second)
 
-	require.ExpectedFailure(t, "wide-pipeline-starts-too-late", s.checkStatus("mosaic", pb.Status_STATUS_SUCCEEDED))
+	require.NoError(t, s.checkStatus("mosaic", pb.Status_STATUS_SUCCEEDED))
 }
 
 func TestUrgentTaskPostponesAJobWithSlackInALongBacklog(t *testing.T) {
@@ -360,5 +360,5 @@ func TestUrgentTaskPostponesAJobWithSlackInALongBacklog(t *testing.T) {
 
 	s.advance(70 * second)
 
-	require.ExpectedFailure(t, "urgent-task-waits-behind-slack", s.checkStatus("urgent", pb.Status_STATUS_SUCCEEDED))
+	require.NoError(t, s.checkStatus("urgent", pb.Status_STATUS_SUCCEEDED))
 }

@@ -20,6 +20,8 @@ type slowedTask struct {
 	// minGain is the least free power that is worth a new profile at any time.
 	minGain                  int32
 	isCovered, isOverrunning bool
+	// isProducer holds if a consumer waits for the task.
+	isProducer bool
 	// awaitsRampEnd holds for a covered job that outlasts a ramp, whose next steps would take a gain back.
 	awaitsRampEnd bool
 }
@@ -35,6 +37,7 @@ func (s *slowedTasks) addTask(task *ledgerpb.Task) {
 	entry := slowedTask{id: task.Id, isCovered: lifecycle.ComputeUncoveredWork(task) == 0, isOverrunning: ledger.IsOverrunning(task), minGain: int32(min(task.Spec.Power/8, math.MaxInt32))}
 	if entry.isCovered {
 		entry.readProfile(task.WorkTime, task)
+		entry.isProducer = task.NeededBy != 0
 		entry.awaitsRampEnd = mayAwaitRampEnd(task) && lifecycle.GetReservationEnd(task)-task.WorkTime > minRampSlack
 	}
 	index, _ := s.findIndex(task.Id)

@@ -35,9 +35,14 @@ func (p *Planner) findPreemptionPlan(now int64, task *ledgerpb.Task, earliestSta
 		if cell.name == task.Cell && ledger.IsStarted(task) || !minLoad.FitsIn(cell.Timeline.At(start).Limit.Minus(fall)) {
 			return false
 		}
-		if isScreened && fall != (timeline.Load{}) {
+		if (isScreened || level == preemption.LevelSlack) && fall != (timeline.Load{}) {
 			// The cell's jobs need their slack for the rest of the ramp.
 			return false
+		}
+		if level == preemption.LevelSlack && !p.fleet.hasSlackFor(now, task, cell) {
+			p.committer.AddCost(1)
+			remainingAttempts--
+			return remainingAttempts == 0
 		}
 		if level != preemption.LevelEviction && cell.TaskCount() >= ledger.MaxTasksPerCell {
 			// Only an eviction frees a slot.
@@ -48,7 +53,7 @@ func (p *Planner) findPreemptionPlan(now int64, task *ledgerpb.Task, earliestSta
 			return false
 		}
 		p.committer.AddCost(2)
-		if !isScreened || cell.hasSpareWork(now, &demand, relocatedPower) {
+		if level == preemption.LevelSlack || !isScreened || cell.hasSpareWork(now, &demand, relocatedPower) {
 			if plan := p.newCellPlan(now, cell); plan.AddTask(task, start, rank, level) && (best == nil || plan.IsBetterThan(best)) {
 				best = plan
 				p.scratch.retainLastPlan()
@@ -144,6 +149,10 @@ func (h *planHost) ComputeRank(task, incoming *ledgerpb.Task) ledgerpb.Rank {
 		h.preemptor = h.planner.getTenant(incoming.Tenant)
 	}
 	return h.planner.classifyTaskAgainst(task, h.planner.getTenant(task.Tenant), h.preemptor)
+}
+
+func (h *planHost) NewSlackFilter(now int64, incoming *ledgerpb.Task) preemption.SlackFilter {
+	return h.planner.fleet.newSlackFilter(now, incoming)
 }
 
 func (h *planHost) ComputeRelocatablePower(now int64, incoming *ledgerpb.Task) int64 {

@@ -176,7 +176,6 @@ func TestContendedJobsKeepTheirSaves(t *testing.T) {
 	require.NoError(t, Run(WorkloadSaves, 102002736, nil).Err)
 	requireKnownViolation(t, WorkloadSaves, 101001745, "contention-loses-save", "power wait: the move of epoch 1 from p0-c0 discarded 1.75s")
 	requireKnownViolation(t, WorkloadSaves, 101012618, "contention-loses-save", "restarts: task 82 ")
-	requireKnownViolation(t, WorkloadSaves, 5200757, "contention-loses-save", "save time: epoch 3 on p0-c2 lost 3.25s")
 }
 
 func TestWindowAfterAMaintenanceDoesNotStartOnALostCell(t *testing.T) {

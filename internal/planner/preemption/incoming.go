@@ -18,6 +18,8 @@ const (
 	LevelNone Level = iota
 	// LevelShare is LevelDelay for the tasks of a lower rank.
 	LevelShare
+	// LevelSlack is LevelDelay for the jobs that a SlackFilter selects, and only for a start at once.
+	LevelSlack
 	// LevelDueStart is LevelDelay for the tasks of at most the same rank, and only for a start at once.
 	// It spares a cell on which a job is expected to overrun, because postponed work would take the time that its lease needs.
 	LevelDueStart
@@ -37,7 +39,7 @@ func (c *Plan) AddTask(task *ledgerpb.Task, earliestStart int64, rank ledgerpb.R
 	fixed := &c.fixed
 	demand := c.host.NewDemand(c.now, task)
 	demand.Start = max(demand.Start, earliestStart)
-	if level == LevelDueStart {
+	if level == LevelSlack || level == LevelDueStart {
 		demand.LatestStart = min(demand.LatestStart, demand.Start)
 	}
 	if demand.Footprint.Get(timeline.Slots) > 0 {
@@ -163,6 +165,9 @@ func (c *Plan) classifyCandidates(task *ledgerpb.Task, start int64, level Level)
 			candidate.rank = max(candidate.rank, c.Rank)
 		}
 		candidate.setPermissions(c.now, task, c.Rank, level)
+		if level == LevelSlack && candidate.canReschedule && candidate.rank != ledger.RankLease {
+			candidate.canReschedule = c.host.NewSlackFilter(c.now, task).matchesCandidate(candidate, c.Rank)
+		}
 		candidate.canEvict = candidate.canLoseProfile && !ledger.HasJobExited(candidate.task)
 		isProtected := candidate.rank == ledger.RankCritical || ledger.IsBeyondShare(c.Rank) && !ledger.IsBeyondShare(candidate.rank)
 		if canRelocate && candidate.isRunning && !isProtected && c.host.IsRelocatable(c.now, candidate.task, task) {
@@ -192,6 +197,8 @@ func (candidate *candidateTask) setPermissions(now int64, task *ledgerpb.Task, r
 	case candidate.rank == ledger.RankLease:
 		candidate.canLoseProfile, candidate.canReschedule = true, true
 	case level == LevelNone, level == LevelShare && candidate.rank >= rank, level == LevelDueStart && candidate.rank > rank:
+	case level == LevelSlack:
+		candidate.canReschedule = candidate.isRunning && isPeerOrLower && !candidate.task.Spec.ForbidSuspension
 	case candidate.isRunning:
 		isOutranked := candidate.rank < rank && (rank == ledger.RankCritical || ledger.IsBeyondShare(candidate.rank))
 		hasRunLess := task.StartedAt != 0 && ledger.EstimateWorkDone(candidate.task, now)/candidate.task.Spec.Power < ledger.EstimateWorkDone(task, now)/task.Spec.Power

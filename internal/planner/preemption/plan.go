@@ -38,6 +38,8 @@ type Host interface {
 	ComputeCutPadding(task *ledgerpb.Task) int64
 	// ComputeRank returns the present rank of task, while incoming competes for the fleet.
 	ComputeRank(task, incoming *ledgerpb.Task) ledgerpb.Rank
+	// NewSlackFilter returns the filter of LevelSlack for incoming.
+	NewSlackFilter(now int64, incoming *ledgerpb.Task) SlackFilter
 	// ComputeRelocatablePower returns the power of the jobs that other cells could take for incoming.
 	ComputeRelocatablePower(now int64, incoming *ledgerpb.Task) int64
 	// IsRelocatable reports whether task may be one of those jobs.
