@@ -883,3 +883,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Importing the next contacts prevented the dispatch for the next gap | [bug-import-ends-present-contact](bug-import-ends-present-contact.md) |
 | An urgent task was rejected behind jobs with a day of slack | [bug-urgent-task-waits-behind-slack](bug-urgent-task-waits-behind-slack.md) |
 | A wide pipeline postponed jobs too late for its rounds | [bug-wide-pipeline-starts-too-late](bug-wide-pipeline-starts-too-late.md) |
+| Reservations used a forecast rise before anyone had observed it | [bug-lowered-rise-stays-booked](bug-lowered-rise-stays-booked.md) |

@@ -7,7 +7,7 @@
 **`lowered-rise-stays-booked`.** Nothing in the ledger can know of a ramp that began after the last publication, so the only fix is to book no rise before it can have been observed. A prototype postponed every forecast rise by 2 s.
 The expected failure then passed. Goodput in the evaluator, on three waves of 8 platforms, went from 0.958, 0.970 and 0.954 to 0.954, 0.968 and 0.956.
 It was not kept. Every window, estimate and deadline that follows an eclipse moves, which 17 of the planner's tests state and the telemetry contract documents. A complete version must also withdraw an unobserved rise at its new start, and wait 2 s more for an election.
-A publisher gets the same effect by forecasting its rises 2 s late.
+A publisher gets the same effect by forecasting its rises 2 s late. It was [fixed later](bug-lowered-rise-stays-booked.md).
 
 **`unreaped-children-unmetered`.** Passing `exit_group` to the supervisor would let it read each process's final CPU time. But a signal can interrupt an intercepted call, and no C library expects this one to return.
 With only the interception added, a program of 300 to 400 threaded children with an interval timer hung in three of three runs, and in none without it. A child that ends by a signal would also escape.

@@ -139,19 +139,19 @@ func GetPlatformLoad(cell *ledgerpb.Cell) timeline.Load {
 	}
 }
 
-// ComputeCustomerLimits returns the cell's capacity, and its limits less
+// ComputeCustomerLimits returns the cell's capacity, and its bookable limits less
 // GetPlatformLoad. A limit below that load leaves customers zero, and so does any limit of a ground cell.
 func ComputeCustomerLimits(cell *ledgerpb.Cell) []timeline.Limit {
-	limits, capacity := make([]timeline.Limit, len(cell.Limits)), GetCapacity(cell)
+	capacity := GetCapacity(cell)
 	if IsGround(cell) {
 		return []timeline.Limit{{Load: capacity}}
 	}
-	platformLoad := GetPlatformLoad(cell)
-	for index, step := range cell.Limits {
-		limits[index] = timeline.Limit{Start: step.Start, Load: capacity.Plus(timeline.Load{
-			Power: max(0, step.Power-platformLoad.Power),
-			Heat:  max(0, step.Heat-platformLoad.Heat),
-		})}
+	limits, platformLoad := listBookableLimits(cell), GetPlatformLoad(cell)
+	for index, limit := range limits {
+		limits[index].Load = capacity.Plus(timeline.Load{
+			Power: max(0, limit.Load.Power-platformLoad.Power),
+			Heat:  max(0, limit.Load.Heat-platformLoad.Heat),
+		})
 	}
 	return excludeMaintenance(limits, cell.MaintenanceWindows)
 }

@@ -93,13 +93,15 @@ func TestProfileSuspendsAcrossForecastEclipseUnlessForbidden(t *testing.T) {
 	s.submit("suspendable", 800, minute, hour)
 	s.submit("continuous", 800, minute, hour, withoutSuspension)
 
-	expectEqual(t, "suspension", s.expectDecision("suspendable", acceptedWithChanges, "INSUFFICIENT_POWER").Changes[0].Granted, 20*second)
-	expectEqual(t, "delay", s.expectDecision("continuous", deferred, "INSUFFICIENT_POWER").WindowStart-s.now, 50*second)
+	expectEqual(t, "suspension", s.expectDecision("suspendable", acceptedWithChanges, "INSUFFICIENT_POWER").Changes[0].Granted, 20*second+ledger.RiseDelay)
+	expectEqual(t, "delay", s.expectDecision("continuous", deferred, "INSUFFICIENT_POWER").WindowStart-s.now, 50*second+ledger.RiseDelay)
 	s.advance(50 * second)
+	expectEqual(t, "decision versions before the rise", s.tasks["suspendable"].Decision.Version, 1)
 	s.publish("p0-c0", 2000)
+	s.advance(50)
+	expectEqual(t, "power once the rise is observed", s.sumPower(""), 1600)
 	s.advance(70 * second)
 	s.expectStatus("suspendable", pb.Status_STATUS_SUCCEEDED)
-	expectEqual(t, "decision versions", s.tasks["suspendable"].Decision.Version, 1)
 }
 
 func TestEarliestStartIsAcceptedAndKeepsItsDecision(t *testing.T) {

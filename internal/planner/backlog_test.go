@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
 	"github.com/kobalt-orbital/umbra/internal/planner/estimates"
@@ -131,9 +132,9 @@ func TestReservationMissedWithoutLeaderIsExtendedOrRejected(t *testing.T) {
 	s := newTestShard(t, 1, 1)
 	s.publish("p0-c0", 200, s.newStep(second, 2000))
 	s.submit("loose", 100, 10*second, minute)
-	s.submit("tight", 100, 10*second, 12*second)
+	s.submit("tight", 100, 10*second, 12*second+ledger.RiseDelay)
 
-	s.now += 4 * second
+	s.now += 4*second + ledger.RiseDelay
 	s.planner.BecomeLeader(s.now)
 	s.publish("p0-c0", 2000)
 	s.advance(11 * second)

@@ -35,9 +35,9 @@ func (p *Planner) commitLimits(now int64, cell *cellEntry, record *ledgerpb.Cell
 	return p.commitCut(now, cut)
 }
 
-// riseTimeout is for how many milliseconds a forecast rise binds after its start
-// without a publication that observes it. The publisher's clock, or its forecast, may be wrong.
-const riseTimeout = 2_000
+// riseTimeout is how many milliseconds after its start a forecast rise is withdrawn without a publication that
+// observes it, which is before a window that counts on it starts. The publisher's clock, or its forecast, may be wrong.
+const riseTimeout = ledger.RiseDelay - 2*lifecycle.StartLead
 
 // findRiseExpiry returns when the cell's rises are withdrawn unless it publishes, or Never.
 func (p *Planner) findRiseExpiry(cell *cellEntry) int64 {

@@ -3,6 +3,7 @@ package planner
 import (
 	"testing"
 
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/estimates"
 	"github.com/kobalt-orbital/umbra/internal/planner/telemetry"
@@ -201,13 +202,14 @@ func TestObservationBelowForecastIsCutUnlessItPrecedesTheStep(t *testing.T) {
 	s := newTestShard(t, 1, 1)
 	rise := s.newStep(10*second, 2000)
 	s.publish("p0-c0", 200, rise)
-	s.submit("a", 1000, minute, hour)
+	revision := s.submit("a", 1000, minute, hour).Revision
 
 	s.advance(10*second + 5)
 	s.publish("p0-c0", 200, rise)
-	expectEqual(t, "power after a publication that was in transit", s.sumPower("a"), 1000)
+	expectEqual(t, "revision after a publication that was in transit", s.tasks["a"].Revision, revision)
 	s.advance(telemetry.MaxObservationAge)
 	s.publish("p0-c0", 200, rise)
+	s.advance(ledger.RiseDelay)
 	expectEqual(t, "power after a later publication", s.sumPower("a"), 0)
 }
 

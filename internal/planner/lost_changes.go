@@ -6,7 +6,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/planner/replication"
-	"github.com/kobalt-orbital/umbra/internal/planner/telemetry"
 )
 
 // repeatLostPublication treats previous, the cell's record from before a restore or nil, as a delayed publication.
@@ -15,7 +14,7 @@ func (p *Planner) repeatLostPublication(now int64, current, previous *ledgerpb.C
 		return
 	}
 	lost := previous.Telemetry
-	observed := telemetry.GetObservation(lost)
+	observed := ledger.GetObservation(lost)
 	telemetry := &ledgerpb.Telemetry{
 		PublisherIncarnation: lost.PublisherIncarnation, Sequence: lost.Sequence, ValidUntil: lost.ValidUntil,
 		PowerLimit: observed.Power, HeatLimit: observed.Heat, SafetyPower: lost.SafetyPower, SafetyHeat: lost.SafetyHeat,

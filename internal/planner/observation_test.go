@@ -3,6 +3,7 @@ package planner
 import (
 	"testing"
 
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/telemetry"
 )
@@ -40,7 +41,7 @@ func TestLaterRiseRemainsAfterAnObservedCut(t *testing.T) {
 
 	budget := &s.state.Cell("p0-c0").Timeline
 	expectEqual(t, "limits after the fall and after the rise",
-		[2]int64{budget.At(s.now + minute).Limit.Power, budget.At(s.now + 2*minute).Limit.Power}, [2]int64{400 * watt, 1800 * watt})
+		[2]int64{budget.At(s.now + minute).Limit.Power, budget.At(s.now + 2*minute + ledger.RiseDelay).Limit.Power}, [2]int64{400 * watt, 1800 * watt})
 }
 
 func TestElectionsDelayTheWithdrawalOfARiseByLessThanThePromise(t *testing.T) {
@@ -48,7 +49,7 @@ func TestElectionsDelayTheWithdrawalOfARiseByLessThanThePromise(t *testing.T) {
 	s.publish("p0-c0", 400, s.newStep(10*second, 2000))
 	s.submit("task", 1000, minute, hour)
 	s.advance(10 * second)
-	expectEqual(t, "power at the rise", s.sumPower("task"), 1000)
+	s.expectReservedWindow("task", true)
 
 	for range 3 {
 		s.advance(1500)
@@ -76,14 +77,14 @@ func TestLowObservationOnlyPostponesAnImminentRise(t *testing.T) {
 	s := newTestShard(t, 1, 1)
 	s.publish("p0-c0", 1299, s.newStep(-second, 1300), s.newStep(2*second, 2000), s.newStep(hour, 1300))
 
-	budget := &s.state.Cell("p0-c0").Timeline
-	expectEqual(t, "limits before and at telemetry.LimitPromiseTime",
-		[2]int64{budget.At(s.now + telemetry.LimitPromiseTime - 1).Limit.Power, budget.At(s.now + telemetry.LimitPromiseTime).Limit.Power}, [2]int64{1099 * watt, 1800 * watt})
+	budget, end := &s.state.Cell("p0-c0").Timeline, s.now+telemetry.LimitPromiseTime+ledger.RiseDelay
+	expectEqual(t, "limits before and at the end of the postponement",
+		[2]int64{budget.At(end - 1).Limit.Power, budget.At(end).Limit.Power}, [2]int64{1099 * watt, 1800 * watt})
 }
 
 func TestLowReadingDoesNotDropAnImminentRise(t *testing.T) {
 	s := newTestShard(t, 1, 1)
 	s.publish("p0-c0", 1299, s.newStep(-hour, 1300), s.newStep(second, 2000))
 
-	expectEqual(t, "limit at the rise", s.state.Cell("p0-c0").Timeline.At(s.now+second).Limit.Power, 1800*watt)
+	expectEqual(t, "limit at the rise", s.state.Cell("p0-c0").Timeline.At(s.now+second+ledger.RiseDelay).Limit.Power, 1800*watt)
 }

@@ -37,7 +37,9 @@ func TestEvictionWaitsForTheWindowThatNeedsIt(t *testing.T) {
 func TestScheduledEvictionOutlastsACut(t *testing.T) {
 	s := newShardWithCriticalBooking(t)
 	s.publish("p0-c0", 2000, s.newStep(10*second, 200), s.newStep(59*second+500, 2000))
-	s.advance(61 * second)
+	s.advance(59*second + 500)
+	s.publish("p0-c0", 2000)
+	s.advance(1500)
 	s.expectFirstInstanceRunning("other/booking")
 }
 

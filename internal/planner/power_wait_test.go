@@ -113,7 +113,7 @@ func TestMoveThatDiscardsWorkEndsWhenThePowerReturns(t *testing.T) {
 
 func TestDrainOfAPostponedJobDiscardsNoWorkOnceItResumes(t *testing.T) {
 	for name, endSuspension := range map[string]func(*testShard){
-		"as planned": func(s *testShard) { s.transferUntil("a", s.now+79*second) },
+		"as planned": func(s *testShard) { s.transferUntil("a", s.now+78*second); s.publish("p0-c0", 2000); s.advance(second) },
 		"early":      func(s *testShard) { s.publish("p0-c0", 2000); s.advance(second) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -143,7 +143,9 @@ func TestDrainWaitsForAResumptionWithinAMinute(t *testing.T) {
 
 	s.advance(40 * second)
 	expectEqual(t, "before the resumption", s.describeMove("a"), noMove)
-	s.advance(10 * second)
+	s.advance(9 * second)
+	s.publish("p0-c0", 2000)
+	s.advance(second)
 	expectEqual(t, "after the resumption", s.describeMove("a"), savingMove)
 }
 
@@ -217,6 +219,8 @@ func TestJobAwaitsAResumptionThatPrecedesAMaintenance(t *testing.T) {
 
 	s.advance(19 * second)
 	expectEqual(t, "move before the resumption", s.describeMove("a"), noMove)
-	s.advance(10 * second)
+	s.advance(second)
+	s.publish("p0-c0", 2000)
+	s.advance(2 * second)
 	expectEqual(t, "move after the resumption", s.describeMove("a"), savingMove)
 }

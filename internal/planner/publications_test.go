@@ -1,10 +1,8 @@
 package planner
 
 import (
-	"fmt"
 	"testing"
 
-	"github.com/kobalt-orbital/umbra/internal/base/require"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/telemetry"
 )
@@ -71,13 +69,11 @@ func TestReservationsFitARiseThatARampHasJustLowered(t *testing.T) {
 	s.publish("p0-c0", 1300, s.newStep(second, 2000))
 	s.submit("job", 1650, minute, hour, withoutSuspension)
 
-	s.advance(second + second/2)
-
-	var violation error
-	if power := s.sumPower("job"); power > trueUsableWatts {
-		violation = fmt.Errorf("%d W are reserved, expected at most %d W", power, trueUsableWatts)
+	for end := s.now + telemetry.LimitPromiseTime; s.now < end; s.advance(50) {
+		if power := s.sumPower("job"); power > trueUsableWatts {
+			t.Fatalf("%d W are reserved, expected at most %d W", power, trueUsableWatts)
+		}
 	}
-	require.ExpectedFailure(t, "lowered-rise-stays-booked", violation)
 }
 
 func TestPublicationIsDueAMinuteBeforeItsFirstCut(t *testing.T) {

@@ -23,12 +23,14 @@ func TestForecastRiseBindsOnlyIfItIsObservedInTime(t *testing.T) {
 			s.publish("p0-c0", 1000, rise)
 			s.submitMany("task", 2, 800, minute, hour)
 			s.advance(10*second + 500)
-			expectEqual(t, "power at the rise", s.sumPower("task"), 1600)
+			expectEqual(t, "power at the rise", s.sumPower("task"), 800)
 
 			test.publish(s, rise)
-			s.advance(riseTimeout)
 
-			expectEqual(t, "power after the timeout", s.sumPower("task"), test.expectedPower)
+			for end := s.now + 2*riseTimeout; s.now < end; {
+				s.advance(50)
+				expectEqual(t, "power after the rise", s.sumPower("task"), test.expectedPower)
+			}
 			s.publish("p0-c0", 2000)
 			s.advance(estimates.RestoreDelay)
 			expectEqual(t, "power after an observation", s.sumPower("task"), 1600)

@@ -4628,8 +4628,10 @@ type Telemetry struct {
 	// The lowest limits of the forecast's steps that had ended by ledger time, if they are below the observed ones.
 	// They may still be ahead if that time is wrong. Its start is 0.
 	LowestPastStep *LimitStep `protobuf:"bytes,95,opt,name=lowest_past_step,json=lowestPastStep,proto3" json:"lowest_past_step,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Reservations count on a rise only ledger.RiseDelay after its start, unless it is observed. Earlier releases booked it at once.
+	DelaysRises   bool `protobuf:"varint,96,opt,name=delays_rises,json=delaysRises,proto3" json:"delays_rises,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Telemetry) Reset() {
@@ -4828,6 +4830,13 @@ func (x *Telemetry) GetLowestPastStep() *LimitStep {
 		return x.LowestPastStep
 	}
 	return nil
+}
+
+func (x *Telemetry) GetDelaysRises() bool {
+	if x != nil {
+		return x.DelaysRises
+	}
+	return false
 }
 
 // FormerPublisher is a publisher to which a cell was bound.
@@ -5895,7 +5904,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05Spool\x12\x1d\n" +
 	"\n" +
 	"file_count\x18\x01 \x01(\x04R\tfileCount\x12#\n" +
-	"\rfollows_drain\x18\x02 \x01(\bR\ffollowsDrain\"\x8b\b\n" +
+	"\rfollows_drain\x18\x02 \x01(\bR\ffollowsDrain\"\xae\b\n" +
 	"\tTelemetry\x123\n" +
 	"\x15publisher_incarnation\x18\x01 \x01(\x04R\x14publisherIncarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1f\n" +
@@ -5929,7 +5938,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\vown_ceiling\x18\x84\x02 \x01(\v2\x1e.umbra.ledger.PublisherCeilingR\n" +
 	"ownCeiling\x12L\n" +
 	"\x15contradicted_forecast\x18I \x03(\v2\x17.umbra.ledger.LimitStepR\x14contradictedForecast\x12A\n" +
-	"\x10lowest_past_step\x18_ \x01(\v2\x17.umbra.ledger.LimitStepR\x0elowestPastStepJ\x04\b4\x105J\x04\bH\x10I\"f\n" +
+	"\x10lowest_past_step\x18_ \x01(\v2\x17.umbra.ledger.LimitStepR\x0elowestPastStep\x12!\n" +
+	"\fdelays_rises\x18` \x01(\bR\vdelaysRisesJ\x04\b4\x105J\x04\bH\x10I\"f\n" +
 	"\x0fFormerPublisher\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x129\n" +
 	"\aceiling\x18\x84\x02 \x01(\v2\x1e.umbra.ledger.PublisherCeilingR\aceilingJ\x04\b\x02\x10\x03\"\xa4\x02\n" +

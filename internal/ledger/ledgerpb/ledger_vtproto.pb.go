@@ -4107,6 +4107,18 @@ func (m *Telemetry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.DelaysRises {
+		i--
+		if m.DelaysRises {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.LowestPastStep != nil {
 		size, err := m.LowestPastStep.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -6400,6 +6412,9 @@ func (m *Telemetry) SizeVT() (n int) {
 	if m.LowestPastStep != nil {
 		l = m.LowestPastStep.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DelaysRises {
+		n += 3
 	}
 	if m.OwnCeiling != nil {
 		l = m.OwnCeiling.SizeVT()
@@ -17786,6 +17801,26 @@ func (m *Telemetry) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 96:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DelaysRises", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DelaysRises = bool(v != 0)
 		case 260:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OwnCeiling", wireType)

@@ -28,6 +28,7 @@ func ApplyPublication(now int64, previous *ledgerpb.Cell, publication *ledgerpb.
 		return nil, refusal
 	}
 	keepOmittedValues(bound.Telemetry, previous.Telemetry)
+	bound.Telemetry.DelaysRises = true
 	telemetry := withDefaultRatings(bound, previous.Telemetry)
 	telemetry = addExtraSafety(telemetry, previous.Telemetry)
 	telemetry = addLowestPastStep(now, telemetry, bound.Forecast)
@@ -35,6 +36,10 @@ func ApplyPublication(now int64, previous *ledgerpb.Cell, publication *ledgerpb.
 	record = lifecycle.CopyCell(previous)
 	record.Telemetry, record.TelemetryStale = advanceObservation(now, telemetry, bound.Forecast, previous.Limits), false
 	record.Limits = delayLoweredRises(convertForecast(now, record.Telemetry, bound.Forecast), previous.Limits)
+	if record.Telemetry.AssumedPower+record.Telemetry.AssumedHeat > 0 {
+		// The rise keeps its start, from which its delay and its timeout count.
+		record.Limits[0].Start = previous.Limits[FindLimitIndex(previous.Limits, now)].Start
+	}
 	if hasWrongPlatform {
 		keepOnlyCuts(now, record, previous)
 	}

@@ -125,7 +125,7 @@ func computeCeiling(now int64, cell *ledgerpb.Cell) *ledgerpb.PublisherCeiling {
 // applyCeiling makes record, whose telemetry is its own copy, at least as strict as ceiling.
 func applyCeiling(record *ledgerpb.Cell, ceiling *ledgerpb.PublisherCeiling) {
 	telemetry, limit := record.Telemetry, timeline.Load{Power: ceiling.PowerLimit, Heat: ceiling.HeatLimit}
-	observed := GetObservation(telemetry).Min(limit)
+	observed := ledger.GetObservation(telemetry).Min(limit)
 	telemetry.PowerLimit, telemetry.HeatLimit = min(telemetry.PowerLimit, limit.Power), min(telemetry.HeatLimit, limit.Heat)
 	telemetry.AssumedPower, telemetry.AssumedHeat = telemetry.PowerLimit-observed.Power, telemetry.HeatLimit-observed.Heat
 	addedPower, addedHeat := max(0, ceiling.SafetyPower-telemetry.SafetyPower), max(0, ceiling.SafetyHeat-telemetry.SafetyHeat)

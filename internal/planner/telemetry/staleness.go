@@ -3,6 +3,7 @@ package telemetry
 import (
 	"cmp"
 
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
@@ -34,24 +35,9 @@ func FallBackToSafeLimits(now int64, cell *ledgerpb.Cell) *ledgerpb.Cell {
 
 // findObservedLimit returns the limit that holds at time if only the forecast's falls come true.
 func findObservedLimit(cell *ledgerpb.Cell, time int64) timeline.Load {
-	limit := GetObservation(cell.Telemetry)
+	limit := ledger.GetObservation(cell.Telemetry)
 	for index := 1; index < len(cell.Limits) && cell.Limits[index].Start <= time; index++ {
-		limit = applyFall(limit, cell.Limits[index-1], cell.Limits[index])
-	}
-	return limit
-}
-
-func GetObservation(telemetry *ledgerpb.Telemetry) timeline.Load {
-	return timeline.Load{Power: telemetry.GetPowerLimit() - telemetry.GetAssumedPower(), Heat: telemetry.GetHeatLimit() - telemetry.GetAssumedHeat()}
-}
-
-// applyFall returns limit, lowered to step in what falls from previous to step.
-func applyFall(limit timeline.Load, previous, step *ledgerpb.LimitStep) timeline.Load {
-	if step.Power < previous.Power {
-		limit.Power = min(limit.Power, step.Power)
-	}
-	if step.Heat < previous.Heat {
-		limit.Heat = min(limit.Heat, step.Heat)
+		limit = ledger.ApplyFall(limit, cell.Limits[index-1], cell.Limits[index])
 	}
 	return limit
 }
@@ -62,10 +48,10 @@ func FindUnobservedRise(cell *ledgerpb.Cell) int64 {
 	if cell.Liveness != ledgerpb.Liveness_LIVENESS_CONNECTED {
 		return timeline.Forever
 	}
-	limit := GetObservation(cell.Telemetry)
+	limit := ledger.GetObservation(cell.Telemetry)
 	for index, step := range cell.Limits {
 		if index > 0 {
-			limit = applyFall(limit, cell.Limits[index-1], step)
+			limit = ledger.ApplyFall(limit, cell.Limits[index-1], step)
 		}
 		if !(timeline.Load{Power: step.Power, Heat: step.Heat}).FitsIn(limit) {
 			return step.Start
