@@ -868,6 +868,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | An arriving copy suspended a job that filled its cell's heat | [bug-reception-suspends-job](bug-reception-suspends-job.md) |
 | A job without a cgroup went on after the host had killed its child | [bug-polled-job-misses-host-kill](bug-polled-job-misses-host-kill.md) |
 | A job succeeded beyond its `max_duration` while its agent was paused | [bug-stalled-agent-ignores-time-limit](bug-stalled-agent-ignores-time-limit.md) |
+| A removed file prevented every save in process mode | [bug-unlinked-file-blocks-saves](bug-unlinked-file-blocks-saves.md) |
 | A nonblocking `flock` fails with `EINTR` | [bug-flock-fails-with-eintr](bug-flock-fails-with-eintr.md) |
 | A job without a cgroup succeeded although the kernel had killed its child | [bug-host-kill-missed-during-reaping](bug-host-kill-missed-during-reaping.md) |
 | Open issues of security and of the servers | [open-issues-security](open-issues-security.md) |

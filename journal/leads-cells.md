@@ -18,5 +18,5 @@ These come from an independent test of cells.
 | `jobs-share-pipe-budget` | The kernel counts by user, and an agent without root can map only its own. A pipe that the supervisor created would count against the same user. The unit file could lift the host's limit, but for every other user too. |
 | `stalled-requests-block-job-socket` | Connections reserved for calls do not help: the socket's backlog is one queue, so the uploads ahead of a call must be accepted and held, and any bound on those can be filled. |
 | `record-locks-on-devices` | Only root can create private nodes, and the unit file's agent is not root. Intercepting `fcntl` would slow every lock of SQLite as `flock` is: a loop of that keeps a fifth of its power. |
-| `unlinked-file-blocks-saves` | Nothing outside the engine sees a removal in time to keep a link, so the engine must store the file in its image. That needs a new patch level on every cell, and was not built. |
+| `unlinked-file-blocks-saves` | Nothing outside the engine sees a removal in time to keep a link, so the engine must store the file in its image. That needs a new patch level on every cell, and was [built later](bug-unlinked-file-blocks-saves.md). |
 | `save-memory-unreserved` | Reserving a save's limit would take eight times the memory of every job in process mode. A kill for the host's memory costs no attempt. |

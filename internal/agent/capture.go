@@ -112,6 +112,7 @@ func (w *workspace) captureVersion(ctx context.Context, operation *core.Operatio
 	}
 	if imaging, isImaging := w.instance.(driver.Imaging); isImaging {
 		imaging.PrepareImage()
+		defer imaging.TrimImage()
 	}
 	pausedAt := time.Now()
 	resume := sync.OnceFunc(func() {

@@ -198,6 +198,8 @@ type FailureKeeping interface {
 type Imaging interface {
 	// PrepareImage shortens the next Pause, by storing memory while the job still runs.
 	PrepareImage()
+	// TrimImage follows a capture, and deletes what only that needed of the image.
+	TrimImage()
 	// DescribeImage returns the image that the last Pause left in a consistent state, or nil.
 	// If that Pause could not save one, failure says why.
 	DescribeImage() (image *ledgerpb.Image, failure string)

@@ -59,24 +59,24 @@ func probeEngine(ctx context.Context, config Config) (*engine, error) {
 	case config.AllowNetwork:
 		return nil, errors.New("the agent runs with --allow-network, and an image cannot hold the host's sockets")
 	}
-	path, version, err := gvisor.Find()
+	installed, err := gvisor.Find()
 	if err != nil {
 		return nil, err
 	}
-	e := &engine{Engine: &ledgerpb.Engine{Version: version}, path: path, executableDirectory: config.EngineDirectory, computeRestoreTimeout: computeRestoreTimeout}
+	e := &engine{Engine: &ledgerpb.Engine{Version: installed.Version}, path: installed.Path, executableDirectory: config.EngineDirectory, computeRestoreTimeout: computeRestoreTimeout}
 	if err := e.keepExecutable(); err != nil {
 		return nil, fmt.Errorf("%w: keep a copy of the agent's binary: %w", errTrialFailed, err)
 	}
 	output, err := e.runTrialJob(ctx)
 	if err != nil {
-		return nil, fmt.Errorf("%w: save and restore a job with %s: %w", errTrialFailed, path, err)
+		return nil, fmt.Errorf("%w: save and restore a job with %s: %w", errTrialFailed, e.path, err)
 	}
 	features := featuresPattern.FindStringSubmatch(output)
 	if features == nil {
 		return nil, fmt.Errorf("a restored trial job printed %.200q, expected /proc/cpuinfo", output)
 	}
 	// Like a feature of the CPU, the patches are required of a target only if the source has them.
-	e.CpuFeatures = slices.Sorted(strings.FieldsSeq(features[1] + " " + gvisor.PatchLevel))
+	e.CpuFeatures = slices.Sorted(slices.Values(append(strings.Fields(features[1]), installed.PatchLevels...)))
 	e.SystemDigest = computeSystemDigest()
 	e.Id = computeShortDigest(fmt.Append(nil, e.Version, e.SystemDigest, e.CpuFeatures, e.Executables[0]))
 	return e, nil

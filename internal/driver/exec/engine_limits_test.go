@@ -1,11 +1,6 @@
 package exec
 
-import (
-	"errors"
-	"testing"
-
-	"github.com/kobalt-orbital/umbra/internal/base/require"
-)
+import "testing"
 
 func TestJobUnderTheEngineCanOpenAsManyStateFilesAsItsLimitAllows(t *testing.T) {
 	t.Parallel()
@@ -16,18 +11,4 @@ soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
 assert 2 * soft < hard, (soft, hard)
 for index in range(min(soft - 10, 10000)): os.open(str(index), os.O_CREAT | os.O_WRONLY)'`)
 	j.requireSuccess()
-}
-
-func TestJobWithARemovedStateFileCanBeSaved(t *testing.T) {
-	t.Parallel()
-	j := startProcessScript(t, "exec 3> file; rm file"+awaitFileScript)
-	j.waitForOutput("waiting")
-
-	j.pause()
-
-	var violation error
-	if _, failure := j.describeImage(); !j.isConsistent() {
-		violation = errors.New(failure)
-	}
-	require.ExpectedFailure(t, "unlinked-file-blocks-saves", violation)
 }

@@ -97,7 +97,7 @@ func TestUnpatchedEngineIsRefused(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, os.Symlink(locateUnpatchedEngine(t), filepath.Join(directory, "runsc")))
 	t.Setenv("PATH", directory)
-	if _, _, err := gvisor.Find(); err == nil || !strings.Contains(err.Error(), "deploy/install-runsc") {
+	if _, err := gvisor.Find(); err == nil || !strings.Contains(err.Error(), "deploy/install-runsc") {
 		t.Errorf("err = %v, expected one that names deploy/install-runsc", err)
 	}
 }

@@ -119,6 +119,9 @@ func (e *engine) openImage(stateDirectory, scratchDirectory string, secrets map[
 		spec.Engine.ImageDirectory = filepath.Join(scratchDirectory, restoreDirectoryName)
 		i.manifest, i.keys, err = e.unpackImage(stateDirectory, spec.Engine.ImageDirectory, secrets)
 		spec.Engine.MemoryExtents, spec.Engine.RestoreTimeout = i.manifest.MemoryExtents, e.computeRestoreTimeout(spec.MemoryBytes)
+		if err == nil {
+			err = i.stageRemovedFiles(spec.StateDirectory)
+		}
 	}
 	i.pages.Cipher = i.keys.pages
 	spec.Executable = e.getExecutablePath(i.manifest.Executable)
@@ -203,6 +206,9 @@ func (i *image) save(ctx context.Context, paused *sandbox.Sandbox) error {
 		return err
 	}
 	if err := i.saveEngineFiles(ctx, paused); err != nil {
+		return err
+	}
+	if err := i.copyRemovedFiles(paused); err != nil {
 		return err
 	}
 	i.manifest.MemoryExtents = listLargeExtents(paused)

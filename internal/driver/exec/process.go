@@ -92,6 +92,13 @@ func (i *instance) PrepareImage() {
 	}
 }
 
+// TrimImage implements [driver.Imaging].
+func (i *instance) TrimImage() {
+	if i.process != nil {
+		_ = i.process.image.deleteRemovedFiles() // The next save tries again.
+	}
+}
+
 // saveImage completes a pause, and reports whether the job can resume from the state directory.
 func (i *instance) saveImage(ctx context.Context) (isConsistent bool) {
 	p := i.process

@@ -16,7 +16,7 @@ import (
 )
 
 func (t jobTest) requireEngine() {
-	_, _, err := gvisor.Find()
+	_, err := gvisor.Find()
 	sandboxtest.SkipIfUnavailable(t, err)
 }
 
@@ -63,11 +63,12 @@ func testProcessModeFallback(t jobTest) {
 	t.requireEngine()
 	// Only the first instance writes "lost", and it cannot be saved from before it reads its epoch.
 	// Every image, that of the call or a periodic one, therefore has the same two files.
-	spec := newScriptSpec(`first_epoch=$(umbra job epoch); exec 3> scratch; echo kept > state; umbra job checkpoint
+	spec := newScriptSpec(`first_epoch=$(umbra job epoch); exec 3> scratch; head -c 3M /dev/zero >&3; echo kept > state; umbra job checkpoint
 		rm scratch
 		if test $(umbra job epoch) != $first_epoch; then exit 3; fi
 		echo lost > state; echo overwritten; sleep 600`)
 	spec.CheckpointMode, spec.CheckpointInterval = umbrav1.CheckpointMode_CHECKPOINT_MODE_PROCESS, durationpb.New(2*time.Second)
+	spec.StateBytes = 4 << 20 // This leaves no room for a copy of the removed file.
 	t.submit("unsavable", spec)
 	require.WaitUntil(t, "the task names the file", func() bool { return strings.Contains(t.getTask("unsavable").CheckpointFailure, "scratch") })
 	cell := t.waitForLog("unsavable", "overwritten")

@@ -205,7 +205,8 @@ func TestEngineEnforcesLimits(t *testing.T) {
 	}
 }
 
-const holdRemovedFileScript = "exec 3> scratch; rm scratch"
+// holdRemovedFileScript prevents a save, since a copy of its file would exceed the job's state.
+const holdRemovedFileScript = "exec 3> scratch; rm scratch; head -c 40M /dev/zero >&3"
 
 func TestFailedSaveLeavesNoStateAndCommitsNothing(t *testing.T) {
 	t.Parallel()

@@ -48,25 +48,37 @@ const (
 	CPUDirectory = "/sys/devices/system/cpu"
 	// PatchLevel is the line of "runsc --version" that deploy/runsc-patches adds.
 	// An engine without it changes the results of jobs, and cannot restore the images of one that has it.
-	PatchLevel      = "umbra_patches_1"
-	maxMessageBytes = 300
+	PatchLevel = "umbra_patches_1"
+	// RemovedFilesPatchLevel is a further line, of an engine that saves the files which a job has removed.
+	RemovedFilesPatchLevel = "umbra_patches_2"
+	// RemovedFilesDirectoryName, in the working directory, gives a restore the copies of those, named by their inodes. The engine deletes it.
+	RemovedFilesDirectoryName = ".umbra-removed-files"
+	maxMessageBytes           = 300
 )
 
-// Find returns the path and the version of the runsc on the PATH.
-func Find() (path, version string, err error) {
-	path, err = exec.LookPath("runsc")
+// Installation is a build of runsc.
+type Installation struct {
+	Path, Version string
+	// PatchLevels has PatchLevel, and the later ones that the build has.
+	PatchLevels []string
+}
+
+// Find returns the runsc on the PATH.
+func Find() (Installation, error) {
+	path, err := exec.LookPath("runsc")
 	if err != nil {
-		return "", "", errors.New("runsc is not on the PATH")
+		return Installation{}, errors.New("runsc is not on the PATH")
 	}
 	output, err := exec.Command(path, "--version").Output()
 	if err != nil {
-		return "", "", fmt.Errorf("%s --version: %w", path, err)
+		return Installation{}, fmt.Errorf("%s --version: %w", path, err)
 	}
-	version, _, _ = strings.Cut(string(output), "\n")
-	if !slices.Contains(strings.Fields(string(output)), PatchLevel) {
-		return "", "", fmt.Errorf("%s is %.100q without %s, expected the build of deploy/install-runsc", path, version, PatchLevel)
+	version, _, _ := strings.Cut(string(output), "\n")
+	levels := slices.DeleteFunc(strings.Fields(string(output)), func(word string) bool { return word != PatchLevel && word != RemovedFilesPatchLevel })
+	if !slices.Contains(levels, PatchLevel) {
+		return Installation{}, fmt.Errorf("%s is %.100q without %s, expected the build of deploy/install-runsc", path, version, PatchLevel)
 	}
-	return path, version, nil
+	return Installation{path, version, levels}, nil
 }
 
 // Container is what the engine runs. Its root is that of the caller, and so are the restrictions of its mounts.
@@ -162,8 +174,10 @@ func (c Control) Resume(ctx context.Context) error { return c.callMethod(ctx, "R
 
 // Save writes the uncompressed contents of KernelFileName, PageMetadataFileName and
 // PageFileName, each sequentially. The job is as before afterwards, also after an error.
-func (c Control) Save(ctx context.Context, kernel, pageMetadata, pages *os.File) error {
-	options := map[string]any{"metadata": map[string]string{"compression": "none"}, "have_pages_file": true, "Resume": true}
+// The caller must copy the files that the job uses and has removed from workingDirectory.
+func (c Control) Save(ctx context.Context, workingDirectory string, kernel, pageMetadata, pages *os.File) error {
+	metadata := map[string]string{"compression": "none", "removed_files_mount": workingDirectory}
+	options := map[string]any{"metadata": metadata, "have_pages_file": true, "Resume": true}
 	return c.callMethod(ctx, "Checkpoint", options, int(kernel.Fd()), int(pageMetadata.Fd()), int(pages.Fd()))
 }
 

@@ -294,7 +294,7 @@ func (s *Sandbox) SaveImage(ctx context.Context, kernel, pageMetadata, pages *os
 	defer time.AfterFunc(saveTimeout, s.Kill).Stop()
 	// The engine waits for the reader of pages, which thereby holds both to one limit.
 	defer cpulimit.Process.AddClock(s.newKernelClock())()
-	return gvisor.Control(getRootPath(s.initID)+gvisor.SocketPath).Save(context.WithoutCancel(ctx), kernel, pageMetadata, pages)
+	return gvisor.Control(getRootPath(s.initID)+gvisor.SocketPath).Save(context.WithoutCancel(ctx), WorkingDirectory, kernel, pageMetadata, pages)
 }
 
 // IsEngineRunning reports whether the engine has started its job, and has not exited. Outside a pause it may be a second late.

@@ -82,7 +82,7 @@ func TestRealProgramsGiveUndisturbedOutputsInProcessMode(t *testing.T) {
 // compareWithHost plays r with the programs in process mode, requires the outputs that they give on the host, and returns the results.
 func (r programRun) compareWithHost(t *testing.T) map[string][]*programResult {
 	_, sandboxErr := exec.New(exec.Config{})
-	_, _, engineErr := gvisor.Find()
+	_, engineErr := gvisor.Find()
 	sandboxtest.SkipIfUnavailable(t, errors.Join(sandboxErr, engineErr, osexec.Command(pythonPath, "-c", "import numpy").Run()))
 	r.inputDirectory = t.TempDir()
 	require.NoError(t, osexec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-o", r.inputDirectory, "./testdata/programs/"+compiledProgram).Run())
