@@ -35,10 +35,7 @@ func newTaskCancelCommand() *cobra.Command {
 			return err
 		}
 		selected = slices.DeleteFunc(selected, func(task *umbrav1.Task) bool { return client.IsFinished(task.State) })
-		cancelled, err := callConcurrently(len(selected), func(i int) (*umbrav1.Task, error) {
-			response, err := cluster.Tasks.CancelTask(command.Context(), &umbrav1.CancelTaskRequest{Tenant: cluster.tenant, RequestId: selected[i].RequestId})
-			return response.GetTask(), addTaskID("cancel", selected[i].RequestId, err)
-		})
+		cancelled, err := cancelInOrder(command.Context(), cluster.Tasks, selected)
 		return errors.Join(printTaskTable(command, cancelled), err)
 	})
 	return command
@@ -169,7 +166,8 @@ func newTaskRequeueCommand() *cobra.Command {
 		Use:   "requeue {ID... | --group NAME | --label KEY=VALUE}",
 		Short: "Continue failed or rejected tasks from their last checkpoints",
 		Long: `Continue failed or rejected tasks from their last checkpoints. Each keeps its ID and its
-committed outputs, and gets its attempts again. A task is requeued after those that it depends on.`,
+committed outputs, and gets its attempts again. A task is requeued after the selected tasks
+that it depends on, and not at all if one of those cannot be.`,
 		Example:           "  umbra task requeue mosaic-17 --deadline 6h --memory 8GB\n  umbra task requeue --group arctic",
 		ValidArgsFunction: completeRequestIDs,
 	}
@@ -182,23 +180,8 @@ committed outputs, and gets its attempts again. A task is requeued after those t
 		selected = slices.DeleteFunc(selected, func(task *umbrav1.Task) bool {
 			return len(arguments) == 0 && task.State != umbrav1.TaskState_TASK_STATE_FAILED && task.State != umbrav1.TaskState_TASK_STATE_REJECTED
 		})
-		var requeued []*umbrav1.Task
-		// A task is refused while its dependency has not been requeued, so each pass that succeeds for some may enable others.
-		for {
-			passed, err := callConcurrently(len(selected), func(index int) (*umbrav1.Task, error) {
-				requestID := selected[index].RequestId
-				response, err := cluster.Tasks.RequeueTask(command.Context(), &umbrav1.RequeueTaskRequest{Tenant: cluster.tenant, RequestId: requestID, Changes: getChanges()})
-				if err == nil {
-					selected[index] = nil
-				}
-				return response.GetTask(), addTaskID("requeue", requestID, err)
-			})
-			requeued = append(requeued, passed...)
-			if err == nil || len(passed) == 0 {
-				return errors.Join(printTasks(command, requeued), err)
-			}
-			selected = slices.DeleteFunc(selected, func(task *umbrav1.Task) bool { return task == nil })
-		}
+		requeued, err := requeueInOrder(command.Context(), cluster.Tasks, selected, getChanges())
+		return errors.Join(printTasks(command, requeued), err)
 	})
 	return command
 }
