@@ -39,6 +39,7 @@ type fakeServer struct {
 	backups    umbrav1.BackupServiceServer
 	cluster    umbrav1.ClusterServiceServer
 	submitTask func(*umbrav1.SubmitTaskRequest) error
+	onBatch    func([]*umbrav1.SubmitTaskRequest)
 	watch      func(cursor string, send func(revision uint64, state umbrav1.TaskState)) error
 }
 
@@ -49,6 +50,9 @@ func (s *fakeServer) GetTask(ctx context.Context, _ *umbrav1.GetTaskRequest) (*u
 }
 
 func (s *fakeServer) SubmitTaskBatch(_ context.Context, batch *umbrav1.SubmitTasksRequest) (*umbrav1.SubmitTasksResponse, error) {
+	if s.onBatch != nil {
+		s.onBatch(batch.Requests)
+	}
 	response := &umbrav1.SubmitTasksResponse{}
 	for _, request := range batch.Requests {
 		result := &umbrav1.SubmitResult{ErrorCode: uint32(status.Code(s.submitTask(request)))}

@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"slices"
 	"strconv"
 
 	"google.golang.org/grpc/codes"
@@ -11,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/internal/base/toposort"
+	"github.com/kobalt-orbital/umbra/internal/taskgraph"
 )
 
 // FormatArrayID returns the request ID of the task with the given index in an array.
@@ -83,34 +82,13 @@ func AddPrefix(requests []*umbrav1.SubmitTaskRequest, prefix string) {
 
 // OrderRequests returns the indexes of the requests that depend on none of the others, and those of the rest, each after its dependencies.
 func OrderRequests(requests []*umbrav1.SubmitTaskRequest) (independent, dependent []int, err error) {
-	type taskKey struct{ tenant, requestID string }
-	indexes, edges := map[taskKey]int{}, make([][]int, len(requests))
-	for index, request := range requests {
-		if request.Spec.GetGroup() != "" {
-			indexes[taskKey{request.Tenant, request.RequestId}] = index
-		}
-	}
-	for index, request := range requests {
-		requestIDs := slices.Clip(request.Spec.GetDependsOn())
-		for _, input := range request.Spec.GetInputs() {
-			requestIDs = append(requestIDs, input.GetTask())
-		}
-		for _, requestID := range requestIDs {
-			if dependency, found := indexes[taskKey{request.Tenant, requestID}]; found && requestID != "" {
-				edges[index] = append(edges[index], dependency)
-			}
-		}
-	}
-	order, cycle := toposort.Sort(len(requests), func(index int) []int { return edges[index] })
-	if cycle != nil {
-		return nil, nil, status.Error(codes.InvalidArgument, toposort.DescribeCycle(cycle, func(index int) string { return requests[index].RequestId }))
-	}
+	order, dependencies, err := taskgraph.SortNodes(requests)
 	for _, index := range order {
-		if len(edges[index]) == 0 {
+		if len(dependencies[index]) == 0 {
 			independent = append(independent, index)
 		} else {
 			dependent = append(dependent, index)
 		}
 	}
-	return independent, dependent, nil
+	return independent, dependent, err
 }

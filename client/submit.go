@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"iter"
 	"slices"
 	"sync/atomic"
 
@@ -12,11 +11,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/taskgraph"
 )
 
 const (
 	maxBatchRequests   = 256
-	maxBatchBytes      = 1 << 20
+	maxBatchBytes      = taskgraph.FullBatchBytes
 	maxBatchesInFlight = 8
 	// maxRequestBytes leaves room for the rest of a batch in a server's largest message.
 	maxRequestBytes = 14 << 20
@@ -56,8 +56,9 @@ type bulkSubmission struct {
 }
 
 // SubmitMany submits requests in concurrent batches for each shard, and returns one result for
-// each, in order. A request follows those that it depends on. It retries as Submit does. After a cycle
-// or a failed batch, it stops and returns that error, which is also the result of each request without an answer.
+// each, in order. A request follows those that it depends on, and a group of up to 4,096 requests and 4 MiB is in one batch.
+// It retries as Submit does. After a cycle or a failed batch, it stops and returns that error,
+// which is also the result of each request without an answer.
 func (c *Client) SubmitMany(ctx context.Context, requests []*umbrav1.SubmitTaskRequest) ([]SubmitResult, error) {
 	results := make([]SubmitResult, len(requests))
 	independent, dependent, err := OrderRequests(requests)
@@ -65,12 +66,21 @@ func (c *Client) SubmitMany(ctx context.Context, requests []*umbrav1.SubmitTaskR
 	for index, request := range requests {
 		results[index].Err = checkEncoding(request)
 	}
-	isInvalid := func(index int) bool { return results[index].Err != nil }
-	independent, dependent = slices.DeleteFunc(independent, isInvalid), slices.DeleteFunc(dependent, isInvalid)
-	if err == nil {
-		err = bulk.submitConcurrently(ctx, independent)
+	isDependent := make([]bool, len(requests))
+	for _, index := range dependent {
+		isDependent[index] = true
 	}
-	for indexes := range splitIntoBatches(requests, dependent) {
+	valid := slices.DeleteFunc(slices.Concat(independent, dependent), func(index int) bool { return results[index].Err != nil })
+	units := taskgraph.ListUnits(requests, valid)
+	// The units that begin with a dependent request are at the end, and are sent one batch at a time.
+	concurrentCount := len(units)
+	for concurrentCount > 0 && isDependent[units[concurrentCount-1][0]] {
+		concurrentCount--
+	}
+	if err == nil {
+		err = bulk.submitConcurrently(ctx, units[:concurrentCount])
+	}
+	for indexes := range taskgraph.PackBatches(requests, units[concurrentCount:], maxBatchRequests) {
 		if err == nil {
 			err = bulk.submitBatch(ctx, indexes)
 		}
@@ -83,44 +93,28 @@ func (c *Client) SubmitMany(ctx context.Context, requests []*umbrav1.SubmitTaskR
 	return results, err
 }
 
-// submitConcurrently fills results at indexes.
-func (b *bulkSubmission) submitConcurrently(ctx context.Context, indexes []int) error {
-	if len(indexes) > maxBatchRequests {
+// submitConcurrently fills results at the indexes in units.
+func (b *bulkSubmission) submitConcurrently(ctx context.Context, units [][]int) error {
+	if len(units) > maxBatchRequests {
 		b.fetchRoutes(ctx)
 	}
-	indexesByShard := map[uint32][]int{}
-	for _, index := range indexes {
-		shard := b.findShard(b.requests[index])
-		indexesByShard[shard] = append(indexesByShard[shard], index)
+	unitsByShard := map[uint32][][]int{}
+	for _, unit := range units {
+		shard := b.findShard(b.requests[unit[0]])
+		unitsByShard[shard] = append(unitsByShard[shard], unit)
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	for _, shardIndexes := range indexesByShard {
+	for _, shardUnits := range unitsByShard {
 		group.Go(func() error {
 			batches, ctx := errgroup.WithContext(ctx)
 			batches.SetLimit(maxBatchesInFlight)
-			for indexes := range splitIntoBatches(b.requests, shardIndexes) {
+			for indexes := range taskgraph.PackBatches(b.requests, shardUnits, maxBatchRequests) {
 				batches.Go(func() error { return b.submitBatch(ctx, indexes) })
 			}
 			return batches.Wait()
 		})
 	}
 	return group.Wait()
-}
-
-// splitIntoBatches yields the part of indexes that each batch has.
-func splitIntoBatches(requests []*umbrav1.SubmitTaskRequest, indexes []int) iter.Seq[[]int] {
-	return func(yield func([]int) bool) {
-		for len(indexes) > 0 {
-			count := 0
-			for batchBytes := 0; count < min(len(indexes), maxBatchRequests) && batchBytes < maxBatchBytes; count++ {
-				batchBytes += requests[indexes[count]].SizeVT()
-			}
-			if !yield(indexes[:count]) {
-				return
-			}
-			indexes = indexes[count:]
-		}
-	}
 }
 
 func convertResult(result *umbrav1.SubmitResult) SubmitResult {
@@ -137,9 +131,10 @@ func hasUnavailableResult(response proto.Message) bool {
 }
 
 // submitBatch fills results at indexes, resending the requests whose result is retryable.
-func (b *bulkSubmission) submitBatch(ctx context.Context, indexes []int) error {
+// The retry timeout begins again after maxBatchRequests final results.
+func (b *bulkSubmission) submitBatch(parent context.Context, indexes []int) error {
 	requests, results, batchSize := b.requests, b.results, len(indexes)
-	ctx, cancel := b.applyRetryTimeout(ctx)
+	ctx, cancel := b.applyRetryTimeout(parent)
 	defer cancel()
 	var delays backoffSequence
 	for {
@@ -164,6 +159,8 @@ func (b *bulkSubmission) submitBatch(ctx context.Context, indexes []int) error {
 		switch {
 		case len(indexes) == 0:
 			return nil
+		case batchSize-len(indexes) >= maxBatchRequests:
+			return b.submitBatch(parent, indexes)
 		case b.hasTimedOut.Load():
 			// Each further batch for an unavailable shard would wait for the server's own timeout.
 			if err := results[indexes[0]].Err; len(indexes) == batchSize && status.Code(err) == codes.Unavailable {

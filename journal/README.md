@@ -885,3 +885,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | An urgent task was rejected behind jobs with a day of slack | [bug-urgent-task-waits-behind-slack](bug-urgent-task-waits-behind-slack.md) |
 | A wide pipeline postponed jobs too late for its rounds | [bug-wide-pipeline-starts-too-late](bug-wide-pipeline-starts-too-late.md) |
 | Reservations used a forecast rise before anyone had observed it | [bug-lowered-rise-stays-booked](bug-lowered-rise-stays-booked.md) |
+| A requeued stage ran before its requeued dependencies | [bug-requeue-precedes-dependencies](bug-requeue-precedes-dependencies.md) |
+| The first stages of a pipeline chose its shard alone (open for large groups) | [bug-large-group-misses-shard](bug-large-group-misses-shard.md) |

@@ -15,10 +15,11 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/server/convert"
 	"github.com/kobalt-orbital/umbra/internal/server/submission"
+	"github.com/kobalt-orbital/umbra/internal/taskgraph"
 )
 
 const (
-	maxBatchRequests = 4096
+	maxBatchRequests = taskgraph.MaxBatchRequests
 	// maxPendingResponses bounds a stream's queue, in which an empty batch would otherwise cost nothing.
 	maxPendingResponses = 1024
 	// streamWindow bounds the requests that a stream has read and not answered. It is flow control: a client that does not read stops only itself.

@@ -9,6 +9,8 @@ from umbra._transport import Transport, UmbraError
 
 MAX_BATCH_REQUESTS = 256
 MAX_BATCH_BYTES = 1 << 20
+MAX_GROUP_REQUESTS = 4096
+MAX_GROUP_BYTES = 4 << 20
 MIN_SILENCE_SECONDS = 2
 # A request is silent while it, and those beside it, cross the link.
 SLOW_LINK_BYTES_PER_SECOND = 32_000
@@ -32,15 +34,34 @@ def order_by_dependencies(specs: Mapping[str, TaskSpec]) -> tuple[list[str], lis
     return [request_id for request_id in specs if not edges[request_id]], dependent_ids
 
 
-def split_into_batches(requests: Iterable[Message], max_count: int = MAX_BATCH_REQUESTS) -> Iterator[list[Message]]:
+def list_units(requests: list[Message]) -> list[list[Message]]:
+    """Split requests into the units that no batch may divide.
+
+    The first batch of a group chooses its shard, so a group that fits the largest batch is one unit, at the position
+    of its first member. Any other request is a unit of its own.
+    """
+    groups: dict[str, list[Message]] = {}
+    for request in requests:
+        groups.setdefault(request["spec"].get("group", ""), []).append(request)
+    whole_groups = {
+        name: members
+        for name, members in groups.items()
+        if name and len(members) <= MAX_GROUP_REQUESTS and len(encode_json({"requests": members})) <= MAX_GROUP_BYTES
+    }
+    units = (whole_groups.get(request["spec"].get("group", ""), [request]) for request in requests)
+    return [unit for unit, request in zip(units, requests, strict=True) if unit[0] is request]
+
+
+def pack_batches(units: Iterable[list[Message]], max_count: int = MAX_BATCH_REQUESTS) -> Iterator[list[Message]]:
+    """Yield the requests of each batch, in the order of units. Only a batch of one unit exceeds max_count."""
     batch: list[Message] = []
     batch_bytes = 0
-    for request in requests:
-        batch.append(request)
-        batch_bytes += len(encode_json(request))
-        if len(batch) == max_count or batch_bytes >= MAX_BATCH_BYTES:
+    for unit in units:
+        if batch and (len(batch) + len(unit) > max_count or batch_bytes >= MAX_BATCH_BYTES):
             yield batch
             batch, batch_bytes = [], 0
+        batch += unit
+        batch_bytes += sum(len(encode_json(request)) for request in unit)
     if batch:
         yield batch
 
@@ -58,6 +79,7 @@ def submit_batch(transport: Transport, requests: list[Message], concurrency: int
     """Return each request's task or final error, in order. Only requests with a retryable error are sent again.
 
     concurrency is the number of batches that share the link.
+    The retry timeout begins again after MAX_BATCH_REQUESTS final results.
     """
     results: dict[int, Task | UmbraError] = {}
 
@@ -72,7 +94,7 @@ def submit_batch(transport: Transport, requests: list[Message], concurrency: int
                 retryable_error = result
             else:
                 results[index] = result
-        if retryable_error:
+        if retryable_error and len(results) < MAX_BATCH_REQUESTS:
             raise retryable_error
 
     request_bytes = len(encode_json({"requests": requests}))
@@ -91,4 +113,7 @@ def submit_batch(transport: Transport, requests: list[Message], concurrency: int
             return [error]
         first_results = submit_batch(transport, requests[:half], concurrency)
         return first_results + submit_batch(transport, requests[half:], concurrency)
+    if indexes := list_unanswered_indexes():
+        later_results = submit_batch(transport, [requests[index] for index in indexes], concurrency)
+        results.update(zip(indexes, later_results, strict=True))
     return [results[index] for index in range(len(requests))]

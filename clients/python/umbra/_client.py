@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Literal, Self, TypeVar
 from urllib.parse import quote
 
-from umbra._batch import order_by_dependencies, split_into_batches, submit_batch
+from umbra._batch import list_units, order_by_dependencies, pack_batches, submit_batch
 from umbra._model import (
     Decision,
     Message,
@@ -138,18 +138,18 @@ class Client:
         A task is submitted after those that it depends on, and a cycle raises ValueError. It raises UmbraError
         if the cluster stays unavailable. Calling it again with the same specs is safe.
         """
-
-        def make_batches(request_ids: list[str]) -> list[list[Message]]:
-            requests = (self._get_key(key) | {"spec": specs[key].to_message()} for key in request_ids)
-            return list(split_into_batches(requests))
-
         independent_ids, dependent_ids = order_by_dependencies(specs)
+        requests = [self._get_key(key) | {"spec": specs[key].to_message()} for key in independent_ids + dependent_ids]
+        units, independent_set = list_units(requests), set(independent_ids)
+        concurrent_count = sum(unit[0]["requestId"] in independent_set for unit in units)
         # A value that JSON cannot hold raises here, before any task is submitted.
-        independent_batches, dependent_batches = make_batches(independent_ids), make_batches(dependent_ids)
-        concurrency = min(len(independent_batches), MAX_CONCURRENT_CALLS)
-        batches = map_concurrently(lambda batch: submit_batch(self._transport, batch, concurrency), independent_batches)
-        batches += [submit_batch(self._transport, batch) for batch in dependent_batches]
-        results = dict(zip(independent_ids + dependent_ids, chain.from_iterable(batches), strict=True))
+        first_batches = list(pack_batches(units[:concurrent_count]))
+        later_batches = list(pack_batches(units[concurrent_count:]))
+        concurrency = min(len(first_batches), MAX_CONCURRENT_CALLS)
+        batches = map_concurrently(lambda batch: submit_batch(self._transport, batch, concurrency), first_batches)
+        batches += [submit_batch(self._transport, batch) for batch in later_batches]
+        request_ids = (request["requestId"] for request in chain.from_iterable(units))
+        results: dict[str, Task | UmbraError] = dict(zip(request_ids, chain.from_iterable(batches), strict=True))
         # A batch's results omit the spec, which an update or a requeue may have changed.
         changed_ids = [key for key, task in results.items() if isinstance(task, Task) and task.decision.version > 1]
         results |= zip(changed_ids, map_concurrently(self.get_task, changed_ids), strict=True)

@@ -9,7 +9,7 @@ from collections import deque
 from collections.abc import Callable
 from pathlib import Path
 
-from umbra._batch import split_into_batches
+from umbra._batch import pack_batches
 from umbra._codec import Schema, create_protobuf_codec
 from umbra._lock import hold_lock_file
 from umbra._model import Message, omit_unset
@@ -183,7 +183,7 @@ def download_files(transport: Transport, key: Message, sizes: dict[str, int], di
         files = {name: FileDownload(key, name, size, paths[name]) for name, size in sizes.items()}
         while files:
             # The server lists every output for each call, so a call reads many.
-            for batch in split_into_batches(({"name": name} for name in files), MAX_OUTPUT_RANGES):
+            for batch in pack_batches(([{"name": name}] for name in files), MAX_OUTPUT_RANGES):
                 pending = deque(files[entry["name"]] for entry in batch)
                 read_files(transport, key | {"includeSha256": True}, pending)
             files = {name: file for name, file in files.items() if not file.is_complete}

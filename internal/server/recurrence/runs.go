@@ -20,6 +20,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
+	"github.com/kobalt-orbital/umbra/internal/taskgraph"
 )
 
 const (
@@ -122,7 +123,7 @@ func (s *Schedules) submitPendingRun(ctx context.Context, record *scheduleRecord
 			missingIndexes = append(missingIndexes, index)
 		}
 	}
-	for indexes := range slices.Chunk(missingIndexes, submissionSize) {
+	for indexes := range taskgraph.PackBatches(requests, taskgraph.ListUnits(requests, missingIndexes), submissionSize) {
 		batch := make([]*umbrav1.SubmitTaskRequest, len(indexes))
 		for position, index := range indexes {
 			batch[position] = requests[index]

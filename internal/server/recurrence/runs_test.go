@@ -246,3 +246,35 @@ func TestStalledRunsDelayNoOtherTenant(t *testing.T) {
 		}
 	})
 }
+
+func TestRunSubmitsEachGroupInOneBatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const groupCount = 600
+		schedule := newTestSchedule(time.Second)
+		schedule.Tasks = nil
+		for index := range groupCount {
+			stages, group := newTestSchedule(time.Second).Tasks, fmt.Sprint(index)
+			for _, stage := range stages {
+				stage.RequestId, stage.Spec.Group = stage.RequestId+group, group
+			}
+			stages[1].Spec.DependsOn = []string{stages[0].RequestId}
+			schedule.Tasks = append(schedule.Tasks, stages...)
+		}
+		schedules, model := createTestSchedule(t, 1, schedule)
+		partCount := 0
+		schedules.SubmitRequests = func(ctx context.Context, requests []*umbrav1.SubmitTaskRequest) []SubmitResult {
+			hasGroup := map[string]bool{}
+			for _, request := range requests {
+				hasGroup[request.Spec.Group] = true
+			}
+			partCount += len(hasGroup)
+			return model.submitRequests(ctx, requests)
+		}
+
+		advanceFor(t, schedules, time.Second)
+
+		if taskCount := len(model.shards[0].tasks); partCount != groupCount || taskCount != 2*groupCount {
+			t.Errorf("%d groups were submitted in %d parts with %d tasks, expected one part of two tasks for each", groupCount, partCount, taskCount)
+		}
+	})
+}
