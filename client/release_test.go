@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/status"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -91,6 +92,8 @@ func TestServerThatReturnsToTheFirstReleaseIsCheckedAgain(t *testing.T) {
 	require.Value(c.SubmitMany(t.Context(), requests))
 
 	current.stop()
+	// No process restarts as quickly as this server, whose successor could otherwise get a call that was checked for the old connection.
+	c.Connection(0).WaitForStateChange(t.Context(), connectivity.Ready)
 	newCountingServer(false, &submitCount).startServing(t, current.address)
 	_, err := c.SubmitMany(t.Context(), requests)
 
