@@ -887,3 +887,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Reservations used a forecast rise before anyone had observed it | [bug-lowered-rise-stays-booked](bug-lowered-rise-stays-booked.md) |
 | A requeued stage ran before its requeued dependencies | [bug-requeue-precedes-dependencies](bug-requeue-precedes-dependencies.md) |
 | The first stages of a pipeline chose its shard alone (open for large groups) | [bug-large-group-misses-shard](bug-large-group-misses-shard.md) |
+| A result was never acknowledged, since its holders had no contact in common with its cell | [bug-holders-lack-common-contact](bug-holders-lack-common-contact.md) |
+| The test of a downgraded server failed now and then | [bug-release-test-races-reconnection](bug-release-test-races-reconnection.md) |

@@ -130,6 +130,25 @@ func TestCopiesAvoidPlannedCrosslinkGap(t *testing.T) {
 	d.submit("p1-c0") // A job that fetches nothing still starts there.
 }
 
+func TestCopiesGoToAPlatformWhoseCrosslinkIsUpWithTheSenders(t *testing.T) {
+	for name, start := range map[string]int64{"from its start": 10 * minute, "for a part of it": 15 * minute} {
+		t.Run(name, func(t *testing.T) {
+			d := newDataPlane(t, 4, 3)
+			d.replaceLinkPlan(&pb.LinkPlan{Platform: "p0", Crosslink: d.listAlternatingSteps(0, 10*minute, 20*minute)})
+			d.replaceLinkPlan(&pb.LinkPlan{Platform: "p3", Crosslink: d.listAlternatingSteps(0, start, 20*minute)})
+			for _, platform := range []string{"p1", "p2"} {
+				d.replaceLinkPlan(&pb.LinkPlan{Platform: platform, Crosslink: d.listAlternatingSteps(9*minute, 21*minute)})
+			}
+
+			for range 8 {
+				if platforms := d.listReplicaPlatforms(d.submit("p0-c0")); !slices.Contains(platforms, "p3") || slices.Contains(platforms, "p1") || slices.Contains(platforms, "p2") {
+					t.Errorf("platforms of the replicas = %v, expected only p0 and p3", platforms)
+				}
+			}
+		})
+	}
+}
+
 func TestJobGetsHoldersOnPlatformWhoseContactIsNext(t *testing.T) {
 	d := newDataPlane(t, 3, 3)
 	d.replaceLinkPlan(&pb.LinkPlan{Platform: "p1", GroundLink: d.listAlternatingSteps(0, 20*minute)})

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
 // A copy between two platforms crosses both crosslinks, so its failure says little about either cell. A platform is
@@ -30,6 +31,33 @@ func (h *crosslinkHealth) recordFailure(now int64, peer *Platform) {
 // IsIsolated reports whether the platform's crosslink is down, by its failed copies or by its plan.
 func (d *Platform) IsIsolated(now int64) bool {
 	return now < d.crosslink.isolatedUntil || ledger.FindLinkRate(d.Cells[0].GetLinkPlan().GetCrosslink(), now) == 0
+}
+
+// maxContactSearchCount bounds the contacts of a sender in which computeCrosslinkCost looks for one of the receiver.
+const maxContactSearchCount = 8
+
+// computeCrosslinkCost returns the cost of a holder on receiver, for a sender whose crosslink has the plan senderSteps. It is 0 if the
+// receiver's crosslink is up as soon as the sender's is, and highest if the two have no contact in common.
+func computeCrosslinkCost(now int64, senderSteps []*ledgerpb.LinkStep, receiver *Platform) int {
+	receiverSteps, at := receiver.Cells[0].GetLinkPlan().GetCrosslink(), ledger.FindNextContact(senderSteps, now)
+	if at == timeline.Forever {
+		senderSteps, at = nil, now
+	}
+	if ledger.FindLinkRate(receiverSteps, at) > 0 && now >= receiver.crosslink.isolatedUntil {
+		return 0
+	}
+	for range maxContactSearchCount {
+		if at = ledger.FindNextContact(receiverSteps, at); at == timeline.Forever {
+			break
+		}
+		if ledger.FindLinkRate(senderSteps, at) > 0 {
+			return costIsolatedPlatform
+		}
+		if at = ledger.FindNextContact(senderSteps, at); at == timeline.Forever {
+			break
+		}
+	}
+	return 2 * costIsolatedPlatform
 }
 
 // recordLinkFailure counts a failed copy between the named cells against the crosslinks that it needs, unless one is known to be down.

@@ -169,7 +169,7 @@ const (
 	// one, they are thus tried in turn, and a faulty cell cannot keep out one that was blamed with it.
 	costPenalized
 	costIsolatedPlatform = costPenalized * (penaltyDuration + 2)
-	costNoDiversity      = 3 * costIsolatedPlatform
+	costNoDiversity      = 4 * costIsolatedPlatform
 )
 
 func (m *Manager) computePlatformCost(now int64, platform *Platform, task *ledgerpb.Task, holders []string) int {
@@ -177,11 +177,11 @@ func (m *Manager) computePlatformCost(now int64, platform *Platform, task *ledge
 	if m.evacuatingCellCount > 0 && slices.ContainsFunc(platform.Cells, HasJobsToEvacuate) {
 		cost += costEvacuatingPlatform
 	}
-	if platform.IsIsolated(now) && (len(holders) == 0 || m.FindPlatformOf(holders[0]) != platform) {
-		cost += costIsolatedPlatform
-	}
 	if len(holders) == 0 {
-		return cost
+		return cost + computeCrosslinkCost(now, nil, platform)
+	}
+	if sender := m.FindPlatformOf(holders[0]); sender != platform {
+		cost += computeCrosslinkCost(now, sender.Cells[0].GetLinkPlan().GetCrosslink(), platform)
 	}
 	first, last := m.state.Cell(holders[0]).Record.Platform, m.state.Cell(holders[len(holders)-1]).Record.Platform
 	pinned := task.GetSpec().GetPlatforms()
