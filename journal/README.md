@@ -254,6 +254,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | An ingest for one platform accepted copies on others | [bug-platform-only-ingest-accepts-others](bug-platform-only-ingest-accepts-others.md) |
 | A second ingest was dropped with the answer to the first | [bug-second-ingest-is-dropped](bug-second-ingest-is-dropped.md) |
 | A restore committed a stage's only copy | [bug-restore-commits-sole-copy](bug-restore-commits-sole-copy.md) |
+| A restore rejected a stage whose result was acknowledged | [bug-restore-rejects-acknowledged-stage](bug-restore-rejects-acknowledged-stage.md) |
+| A restore missed a handoff that followed an inventory | [bug-restore-misses-late-handoff](bug-restore-misses-late-handoff.md) |
+| A deletion returned before the archive had it | [bug-deletion-precedes-archive](bug-deletion-precedes-archive.md) |
+| The restore of an older backup deleted artifacts that the newer one had | [bug-older-restore-deletes-artifacts](bug-older-restore-deletes-artifacts.md) |
 | The restore of a newer source refused a cell for good | [bug-newer-restore-refuses-cell](bug-newer-restore-refuses-cell.md) |
 | A restore could replace a checkpoint by another branch | [bug-restore-replaces-checkpoint](bug-restore-replaces-checkpoint.md) |
 | The return of a cell placed a blocked stage | [bug-blocked-stage-is-retried](bug-blocked-stage-is-retried.md) |

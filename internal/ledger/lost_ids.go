@@ -4,14 +4,19 @@ import (
 	"cmp"
 	"encoding/binary"
 	"iter"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-// LostIDsPrefix precedes the first sequence after a restore. The value has the last sequence before it, and its time, as two big-endian 64-bit numbers.
+// LostIDsPrefix precedes the first sequence after a restore. The value has the last sequence before it, its time, and the
+// ids of the artifacts that were incomplete, as big-endian 64-bit numbers.
 const LostIDsPrefix = "restore/lost-ids/"
+
+// maxLostUploads bounds those artifacts, of which a restore records the newest.
+const maxLostUploads = 4096
 
 // LostIDs are the ids that a history may have issued which the ledger lacks. An id is the sequence of the transaction that creates its record.
 // The absence of such a record is no decision, so a cell keeps the data, for a later restore from a newer source.
@@ -21,12 +26,19 @@ type LostIDs struct {
 	KeptUntil int64
 }
 
-// RecordLostIDs adds the ids between lastSequence and transaction, the first of a restore, to the result of ListLostIDs.
-func RecordLostIDs(transaction *ledgerpb.Transaction, lastSequence uint64) {
-	transaction.Settings = append(transaction.Settings, &ledgerpb.Setting{
-		Key: LostIDsPrefix + strconv.FormatUint(transaction.Sequence, 10), Revision: transaction.Sequence,
-		Value: binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, lastSequence), uint64(transaction.Time)),
-	})
+// RecordLostIDs adds the ids between the state's sequence and transaction, the first of a restore, to the result of ListLostIDs.
+// So it does with those of incomplete artifacts, which the lost history may have completed on any cells.
+func (s *State) RecordLostIDs(transaction *ledgerpb.Transaction) {
+	var uploadIDs []uint64
+	for _, object := range s.Objects() {
+		if object.Name != "" && object.Content == nil {
+			uploadIDs = append(uploadIDs, object.Id)
+		}
+	}
+	slices.Sort(uploadIDs)
+	numbers := append([]uint64{s.Sequence(), uint64(transaction.Time)}, uploadIDs[max(0, len(uploadIDs)-maxLostUploads):]...)
+	value, _ := binary.Append(nil, binary.BigEndian, numbers) // It fails only for a type without a fixed size.
+	transaction.Settings = append(transaction.Settings, &ledgerpb.Setting{Key: LostIDsPrefix + strconv.FormatUint(transaction.Sequence, 10), Revision: transaction.Sequence, Value: value})
 }
 
 // DecodeLostIDs returns what RecordLostIDs has stored in setting.
@@ -34,7 +46,7 @@ func DecodeLostIDs(setting *ledgerpb.Setting) (firstID, lastID uint64, restoreTi
 	return binary.BigEndian.Uint64(setting.Value) + 1, setting.Revision - 1, int64(binary.BigEndian.Uint64(setting.Value[8:]))
 }
 
-// ListLostIDs yields the ids that each restore within the retention of objects has skipped.
+// ListLostIDs yields the ids that each restore within the retention of objects has recorded.
 func (s *State) ListLostIDs() iter.Seq[LostIDs] {
 	return func(yield func(LostIDs) bool) {
 		for setting := range s.Settings(LostIDsPrefix) {
@@ -43,8 +55,16 @@ func (s *State) ListLostIDs() iter.Seq[LostIDs] {
 			}
 			firstID, lastID, restoreTime := DecodeLostIDs(setting)
 			lost := LostIDs{firstID, lastID, restoreTime + cmp.Or(s.Policy().GetObjectRetention(), DefaultObjectRetention)}
-			if lost.KeptUntil > s.Time() && !yield(lost) {
+			if lost.KeptUntil <= s.Time() {
+				continue
+			}
+			if !yield(lost) {
 				return
+			}
+			for encoded := range slices.Chunk(setting.Value[16:], 8) {
+				if id := binary.BigEndian.Uint64(encoded); !yield(LostIDs{id, id, lost.KeptUntil}) {
+					return
+				}
 			}
 		}
 	}

@@ -47,6 +47,7 @@ func (p *Planner) recordContact(now int64, cellName string, report *ledgerpb.Con
 	}
 	p.liveness.RecordContactReport(cell)
 	for _, claim := range report.GetClaims() {
+		p.replicas.RequestInventoryOfClaim(now, cellName, claim.GetClaim())
 		p.resolveDispatch(now, cellName, claim)
 	}
 	for _, instance := range report.GetEnded() {

@@ -202,3 +202,33 @@ func TestRejectionAfterARestartAwaitsTheAnswerOfTheCell(t *testing.T) {
 		s.expectStatus("job", pb.Status_STATUS_REJECTED)
 	}
 }
+
+func TestCellThatTakesOverAJobAfterItsInventoryOwesAnother(t *testing.T) {
+	s, task := newRestoredShard(t, 1)
+	partner := restoredCells[1]
+	claim := &pb.ClaimReport{Claim: &pb.Claim{Dispatched: &pb.Instance{TaskId: task.Id, Epoch: 1}, Epoch: 3}}
+	contact := &pb.Command{Kind: &pb.Command_Report{Report: &pb.Report{Cell: partner, Kind: &pb.Report_Contact{Contact: &pb.ContactReport{Claims: []*pb.ClaimReport{claim}}}}}}
+	s.sendInventories(nil)
+
+	s.execute(contact)
+
+	s.expectRefusal(newFinishCommand(false), pb.Refusal_REFUSAL_WRONG_STATE, "no inventory")
+	s.sendInventory(partner, &pb.InventoryReport{Versions: []*pb.StoredVersion{asClaimed(newStoredCheckpoint(task, 3, 9, 0), nil, partner)}})
+	s.execute(contact)
+	s.execute(newFinishCommand(false))
+	s.expectVersion("resume point", ledger.GetResumePoint(s.tasks["job"]), 3, 9)
+}
+
+func TestRestoreKeepsAnAcknowledgedStageWhoseProducerIsCancelledMeanwhile(t *testing.T) {
+	s := newTestShard(t, len(restoredCells), 1)
+	producer := s.submit("job", 100, minute, 10*hour, dependingOn())
+	stage := s.submit("stage", 100, minute, 10*hour, asProgram, dependingOn("job"))
+	s.restore(minute)
+	result := asAcknowledged(withAncestry(newStoredResult(stage, 1, 1, 1, &pb.StoredExit{}), 1, nil))
+	result.Checkpoint.Ancestry.ProducerResults = []*pb.ProducerResult{{TaskId: producer.Id}}
+	s.execute(newJobCancellation())
+
+	s.sendInventories(result)
+
+	s.expectStatus("stage", pb.Status_STATUS_SUCCEEDED)
+}

@@ -27,8 +27,14 @@ const (
 	archivePollInterval = 10 * time.Millisecond
 )
 
-// awaitsArchive reports whether the writes of method must be archived before it returns.
-func awaitsArchive(ctx context.Context, method string) bool {
+// awaitsArchive reports whether the writes of method, for a caller with role, must be archived before it returns.
+func awaitsArchive(ctx context.Context, method string, role roleSet) bool {
+	switch method {
+	case umbrav1.TaskService_CancelTask_FullMethodName, umbrav1.TaskService_CancelTasks_FullMethodName, umbrav1.TaskService_UpdateTask_FullMethodName:
+		return role == roleOperator
+	case umbrav1.ArtifactService_DeleteArtifact_FullMethodName:
+		return true
+	}
 	switch path.Dir(method) {
 	case "/umbra.v1.TaskService":
 		return method == umbrav1.TaskService_RequeueTask_FullMethodName || method == umbrav1.TaskService_ApproveTask_FullMethodName

@@ -113,17 +113,23 @@ func TestCallsThatAwaitTheArchive(t *testing.T) {
 		umbrav1.TenantService_SetQuota_FullMethodName:            true,
 		umbrav1.ScheduleService_CreateSchedule_FullMethodName:    true,
 		umbrav1.WebhookService_CreateWebhook_FullMethodName:      true,
+		umbrav1.TaskService_CancelTask_FullMethodName:            true,
+		umbrav1.TaskService_UpdateTask_FullMethodName:            true,
+		umbrav1.ArtifactService_DeleteArtifact_FullMethodName:    true,
 		umbrav1.TaskService_SubmitTask_FullMethodName:            false,
 		umbrav1.TelemetryService_PublishTelemetry_FullMethodName: false,
 		umbrav1.ArtifactService_UploadArtifact_FullMethodName:    false,
 		umbrav1.BackupService_ReadChanges_FullMethodName:         false,
 	} {
-		if actual := awaitsArchive(t.Context(), method); actual != expected {
+		if actual := awaitsArchive(t.Context(), method, roleOperator); actual != expected {
 			t.Errorf("awaitsArchive(%s) = %t, expected %t", method, actual, expected)
 		}
 	}
+	if awaitsArchive(t.Context(), umbrav1.TaskService_CancelTask_FullMethodName, roleTenant) {
+		t.Error("the cancellation of a tenant awaits the archive")
+	}
 	nodeCtx := peer.NewContext(t.Context(), &peer.Peer{AuthInfo: credentials.TLSInfo{State: tls.ConnectionState{PeerCertificates: []*x509.Certificate{{}}}}})
-	if !awaitsArchive(nodeCtx, umbrav1.ArtifactService_UploadArtifact_FullMethodName) {
+	if !awaitsArchive(nodeCtx, umbrav1.ArtifactService_UploadArtifact_FullMethodName, roleAgent) {
 		t.Error("the upload of an agent does not await the archive")
 	}
 }

@@ -26,7 +26,7 @@ func (s *Server) interceptUnary(ctx context.Context, request any, info *grpc.Una
 		s.callsInFlight.Add(1)
 		defer s.callsInFlight.Add(-1)
 	}
-	if handlerCtx := context.WithValue(ctx, callerKey{}, origin); awaitsArchive(ctx, info.FullMethod) {
+	if handlerCtx := context.WithValue(ctx, callerKey{}, origin); awaitsArchive(ctx, info.FullMethod, origin.role) {
 		response, err = s.handleAndAwaitArchive(handlerCtx, request, handler)
 	} else {
 		response, err = handler(handlerCtx, request)

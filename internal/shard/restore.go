@@ -109,7 +109,7 @@ func Rebase(fs vfs.FS, directory string, now int64, platforms []string, markerKe
 			return err
 		}
 		transactions := replication.PlanRestore(state, now, platforms)
-		ledger.RecordLostIDs(transactions[0], state.Sequence())
+		state.RecordLostIDs(transactions[0])
 		for _, key := range markerKeys {
 			first := transactions[0]
 			first.Settings = append(first.Settings, &ledgerpb.Setting{Key: key, Value: []byte{1}, Revision: first.Sequence})

@@ -17,8 +17,9 @@ func (m *Manager) omitForeignVersions(task *ledgerpb.Task, versions []*ledgerpb.
 	versions = slices.DeleteFunc(versions, func(version *ledgerpb.ListedVersion) bool {
 		checkpoint := version.Checkpoint
 		// A blocked stage copies nothing. So the producers of a copied version had succeeded, even if the restore has lost their results.
-		isCopied := version.IsAcknowledged || m.countOriginalCopies(task, version) >= min(2, m.state.CellCount())
-		if checkpoint.Ancestry != nil && isCopied && !m.state.ContradictsProducers(checkpoint) && !m.willContradictProducers(checkpoint) {
+		// An acknowledged one stays even if a producer has ended otherwise since the restore, as one without data can.
+		isCopied := m.countOriginalCopies(task, version) >= min(2, m.state.CellCount())
+		if checkpoint.Ancestry != nil && (version.IsAcknowledged || isCopied && !m.state.ContradictsProducers(checkpoint) && !m.willContradictProducers(checkpoint)) {
 			checkpoint.Ancestry.ProducerResults = nil
 		}
 		return ledger.CompareVersions(checkpoint.Content, task.Checkpoint.GetContent()) != 0 && !m.state.MayFollow(task, task.Checkpoint, checkpoint)

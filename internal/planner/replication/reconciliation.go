@@ -58,6 +58,22 @@ func (m *Manager) ReconcileInventory(now int64, cellName string, inventory *ledg
 	return m.committer.CommitResult(transaction, &ledgerpb.Result{})
 }
 
+// RequestInventoryOfClaim has the named cell repeat its inventory, unless that has a version of claim. A cell that has not
+// heard of the restore can hand a job over to one that has already sent its inventory.
+func (m *Manager) RequestInventoryOfClaim(now int64, cellName string, claim *ledgerpb.Claim) {
+	record, task := m.state.Cell(cellName).Record, m.state.Task(claim.GetDispatched().GetTaskId())
+	if record.Reconciliation != ledgerpb.Reconciliation_RECONCILIATION_INVENTORY_RECEIVED || claim.GetEpoch() == 0 || !m.state.MayAdoptData(task) ||
+		slices.ContainsFunc(decodeListedVersions(m.state.Setting(ledger.MakeListedVersionsKey(task.Id))).Versions, func(version *ledgerpb.ListedVersion) bool {
+			return version.Checkpoint.Content.Epoch == claim.Epoch
+		}) {
+		return
+	}
+	transaction := m.committer.NewTransaction(now)
+	transaction.Cells = []*ledgerpb.Cell{lifecycle.CopyCell(record)}
+	transaction.Cells[0].Reconciliation = ledgerpb.Reconciliation_RECONCILIATION_INVENTORY_DUE
+	_ = m.committer.Commit(transaction)
+}
+
 func (m *Manager) commitSetting(now int64, key string, value []byte) error {
 	transaction := m.committer.NewTransaction(now)
 	transaction.Settings = []*ledgerpb.Setting{{Key: key, Value: value, Revision: transaction.Sequence}}
@@ -135,6 +151,10 @@ func (m *Manager) recordVersion(now int64, cell *ledgerpb.Cell, version *ledgerp
 	case isCopyOf(content, old.GetContent()):
 		object := proto.CloneOf(old)
 		m.DesignateReplica(object, cell).Verified = true
+		// A copy that has outlasted its expiry shows that the lost history may have pinned or renewed the artifact.
+		if restoreTime := report.RestoreTime.AsTime().UnixMilli(); object.Name != "" && object.ExpiresAt != 0 && object.ExpiresAt <= restoreTime {
+			object.ExpiresAt = restoreTime + m.getObjectRetention()
+		}
 		transaction.Objects = []*ledgerpb.Object{object}
 	case isOwned && !ledger.HasData(content):
 		addUnsavedLogs(m.IncludeObject(transaction, task), content.GetEpoch(), cell)

@@ -122,7 +122,9 @@ func (m *clusterModel) restoreShard(shard uint32, backup *modelShard) {
 		}
 	}
 	transaction := &ledgerpb.Transaction{Sequence: uint64(now.UnixMicro()) << 4, Time: now.UnixMilli()}
-	if ledger.RecordLostIDs(transaction, backup.sequence); m.plantedFault != hideRestores {
+	state := ledger.NewState()
+	state.Load(&ledgerpb.Transaction{Sequence: backup.sequence})
+	if state.RecordLostIDs(transaction); m.plantedFault != hideRestores {
 		restored.settings[transaction.Settings[0].Key] = transaction.Settings[0]
 	}
 	restored.sequence, m.shards[shard], m.restoredAt = transaction.Sequence, restored, now
