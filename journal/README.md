@@ -893,3 +893,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | The first stages of a pipeline chose its shard alone (open for large groups) | [bug-large-group-misses-shard](bug-large-group-misses-shard.md) |
 | A result was never acknowledged, since its holders had no contact in common with its cell | [bug-holders-lack-common-contact](bug-holders-lack-common-contact.md) |
 | The test of a downgraded server failed now and then | [bug-release-test-races-reconnection](bug-release-test-races-reconnection.md) |
+| Jobs lost saves on overloaded cells (open) | [bug-contention-loses-save](bug-contention-loses-save.md) |

@@ -297,7 +297,7 @@ func (p *Planner) serveDeadlineTimers(now int64) {
 			p.prefetchDueWaiters(now)
 		}
 		w := p.backlog.deadlineTimers.first.waiter
-		if w.reservedCell != nil && p.replaceBlockedWindow(now, p.state.Task(w.id), p.isWindowBlocked) {
+		if w.reservedCell != nil && (p.replaceBlockedWindow(now, p.state.Task(w.id), p.isWindowBlocked) || p.postponeWindowForSave(now, w)) {
 			continue
 		}
 		task := lifecycle.CopyTask(p.state.Task(w.id))

@@ -21,7 +21,8 @@ func (p *Planner) nominateCopyEviction(s *search) nomination {
 		return nomination{}
 	}
 	// Only a window reserves storage on other cells, so the task waits briefly even if no victim can save.
-	earliest, saveEnd := p.planCopyEviction(now, task, now+preemption.MinSaveDelay)
+	const minWindowDelay = 1_000
+	earliest, saveEnd := p.planCopyEviction(now, task, now+minWindowDelay)
 	var delayed nomination
 	if preemption.DelayForSaves(now, task, saveEnd, func(start int64) bool {
 		delayed, _ = p.planCopyEviction(now, task, start)

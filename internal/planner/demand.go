@@ -35,7 +35,7 @@ func (p *Planner) newDemand(now int64, task *ledgerpb.Task, remainingWork int64)
 	start, latestStart := max(now, spec.EarliestStart), max(now, spec.Deadline-lifecycle.RejectionMargin)
 	needsLease := ledger.IsOverrunning(task) && !ledger.IsStarted(task)
 	if needsLease {
-		padding += preemption.ComputeInitialSaveTime(spec, slack)
+		padding += preemption.ComputeInitialSaveTime(task, slack)
 		latestStart = start // A window would outrank the leases, so two overruns would evict each other in turn.
 	}
 	if ledger.IsStarted(task) {

@@ -102,6 +102,8 @@ type cellEntry struct {
 	borrowers []borrower
 	// shortenedIDs holds the jobs with a reservation for less than their declaration, by a prediction.
 	shortenedIDs ledger.IDSet
+	// saverIDs holds the programs that are moving, or save only on their stop signal.
+	saverIDs ledger.IDSet
 	// unobservedRiseAt is the result of telemetry.FindUnobservedRise.
 	unobservedRiseAt int64
 	// nextLimitAt is when the limits next change, if it is in the future.
@@ -271,6 +273,7 @@ func (f *fleet) countTask(task *ledgerpb.Task, sign int64) {
 	}
 	f.countLoan(cell, task, sign)
 	cell.countShortenedJob(task, sign)
+	cell.countSavingJob(task, sign)
 	if sign < 0 {
 		cell.slowed.removeTask(task.Id)
 	} else if !ledger.HasJobExited(task) && !ledger.IsBorrowing(task) && !ledger.IsStopping(task) && isSlowed(task) {

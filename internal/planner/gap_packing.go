@@ -106,7 +106,7 @@ func (p *Planner) planWaiter(now, earliestStart int64, old *ledgerpb.Task, cell 
 		return nil
 	}
 	p.scratch.retainLastPlan()
-	if plan = p.delayPlanForSaves(now, plan, old, level); plan.Incoming[0].Start < earliestStart {
+	if plan = p.delayPlanForSaves(now, plan, old, level); plan == nil || plan.Incoming[0].Start < earliestStart {
 		return nil
 	}
 	return plan

@@ -3,7 +3,6 @@ package planner
 import (
 	"testing"
 
-	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
@@ -187,24 +186,50 @@ func TestLeaseThatEndsInAGapSavesBeforeIt(t *testing.T) {
 	s.awaitSave("job", 25*second)
 }
 
-// newShardWithShortLease returns a shard whose overrun "job" has restarted 7 s before the window of "window", and has just got its signal again.
-func newShardWithShortLease(t *testing.T, power, memoryBytes int64) *testShard {
+// newShardWithSavingOverrun returns a shard whose overrun "job" has just got its signal for the window of "window", which begins 45 s after its submission.
+func newShardWithSavingOverrun(t *testing.T, power, memoryBytes int64) *testShard {
 	s := newTestShard(t, 3, 1)
 	s.submit("job", power, second, hour, mayOverrun, withGracePeriod(30*second), withMemory(memoryBytes), onPlatform("p0"))
 	s.advanceOverruns(longRunTime, 10*second)
-	start := s.submit("window", power, minute, hour, withMemory(memoryBytes), onPlatform("p0"), startingAt(s.now+45*second)).Decision.WindowStart
+	s.submit("window", power, minute, hour, withMemory(memoryBytes), onPlatform("p0"), startingAt(s.now+45*second))
 	s.awaitSave("job", 20*second)
-	s.advance(start - 7*second - s.now)
-	s.handOff("job", 48*second)
-	s.awaitSave("job", 7*second)
-	expectEqual(t, "epoch", s.tasks["job"].Epoch, 3)
 	return s
 }
 
-func TestRestartedOverrunGetsItsGracePeriodBeforeAWindow(t *testing.T) {
-	s := newShardWithShortLease(t, 100, cellMemory)
+// newShardWithShortLease is newShardWithSavingOverrun for a job that has always saved at once, and has its signal less than 8 s before the window.
+func newShardWithShortLease(t *testing.T, power, memoryBytes int64) *testShard {
+	s := newShardWithSavingOverrun(t, power, memoryBytes)
+	for s.tasks["window"].Spec.EarliestStart > s.now+8*second {
+		s.handOff("job", ledger.EstimateWorkDone(s.tasks["job"], s.now)/s.tasks["job"].Spec.Power)
+		s.awaitSave("job", 30*second)
+	}
+	return s
+}
 
-	require.ExpectedFailure(t, "short-lease-loses-work", checkEqual("whether the lease lasts for the grace period", lifecycle.GetReservationEnd(s.tasks["job"]) >= s.now+29*second, true))
+func TestOverrunRestartsOnlyWhereItsLastSaveWouldFit(t *testing.T) {
+	s := newShardWithSavingOverrun(t, 100, cellMemory)
+	s.advance(s.tasks["window"].Spec.EarliestStart - 7*second - s.now)
+
+	s.handOff("job", 48*second)
+	s.advance(6 * second)
+
+	s.expectStatus("job", pb.Status_STATUS_PENDING)
+}
+
+func TestRestartedOverrunGetsItsGracePeriodBeforeAWindow(t *testing.T) {
+	for name, load := range map[string]struct{ power, memoryBytes int64 }{"memory": {100, cellMemory}, "power": {1500, 0}} {
+		t.Run(name, func(t *testing.T) {
+			s := newShardWithShortLease(t, load.power, load.memoryBytes)
+
+			for end := s.now + 29*second; s.now < end; s.advance(100) {
+				s.expectPowerFor("job", 50)
+			}
+
+			s.handOff("job", 75*second)
+			s.advance(second)
+			s.expectFirstInstanceRunning("window")
+		})
+	}
 }
 
 func TestRestartedOverrunPostponesNoWindowForLessWorkThanItsGracePeriod(t *testing.T) {
@@ -222,5 +247,5 @@ func TestWindowsChangeTheirOrderForASave(t *testing.T) {
 
 	s.awaitSave("job", 12*second)
 
-	require.ExpectedFailure(t, "contention-loses-save", checkEqual("whether the lease lasts for the grace period", lifecycle.GetReservationEnd(s.tasks["job"]) >= s.now+1900, true))
+	s.expectPowerFor("job", 1900)
 }

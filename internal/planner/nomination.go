@@ -68,8 +68,8 @@ func (p *Planner) nominateTask(now int64, task *ledgerpb.Task, owner *tenant) no
 	cause, isBlocked := p.checkPolicy(task, owner)
 	if !isBlocked {
 		nominee := p.nominateForTarget(now, task, owner)
-		if p.evictsJobBeforeItResumes(now, task, nominee.victims) {
-			return nomination{cause: p.findBlockingCause(now, task, nominee.cell, false), start: estimate(now + minRetryDelay), quotaWait: quotaYield{retryTime: now + minRetryDelay}}
+		if plan := p.addEvictionSaves(now, task, quotaYield{}, nominee.victims); plan.waitEnd != 0 {
+			return nomination{cause: p.findBlockingCause(now, task, nominee.cell, false), start: estimate(plan.waitEnd), quotaWait: plan}
 		}
 		return nominee
 	}

@@ -176,6 +176,9 @@ func TestOverrunSavesBeforeABookingAfterAnySuspension(t *testing.T) {
 					if end := lifecycle.GetReservationEnd(s.tasks["job"]); end < min(start, s.now+12*second) {
 						t.Errorf("the reservation ends %d ms after the signal, expected the grace period or the time until the booking", end-s.now)
 					}
+					if s.tasks["job"].Move.StartedAt+12*second+preemption.CaptureTime > start {
+						start += 900 // The job never ends its save, so the booking gives it up to two thirds of its slack.
+					}
 					s.advanceEndless("job", start+100-s.now)
 					s.expectStatus("other/booking", pb.Status_STATUS_STARTED)
 				})

@@ -94,7 +94,7 @@ func (p *Planner) takeQuota(now int64, holders []*ledgerpb.Task, slack int64, ex
 
 // mayAwaitQuotaSaves reports whether the waiter of task may need saves of other tasks, which only its retry begins.
 func mayAwaitQuotaSaves(w *waiter, task *ledgerpb.Task) bool {
-	return w.tier == tierOverQuota && task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL
+	return task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL && (w.tier == tierOverQuota || w.owner.quota.IsLimited())
 }
 
 // awaitQuotaYield begins the wait of plan, if it has one, and has the task, which is a waiter, try again soon.

@@ -68,6 +68,7 @@ func (p *Planner) listVictims(now int64, task *ledgerpb.Task, cell *ledger.Cell,
 }
 
 // delayPlanForSaves returns plan, which has added task, or one on the same cell in which task waits for the saves of its victims.
+// It returns nil if a pending task that is not critical fits only without any wait, and has the slack to try again after those saves.
 func (p *Planner) delayPlanForSaves(now int64, plan *preemption.Plan, task *ledgerpb.Task, level preemption.Level) *preemption.Plan {
 	cell, rank := p.fleet.cells.Get(plan.Cell.Name), plan.Rank
 	var displaced []*ledgerpb.Task
@@ -77,7 +78,8 @@ func (p *Planner) delayPlanForSaves(now int64, plan *preemption.Plan, task *ledg
 	victims := slices.DeleteFunc(p.listVictims(now, task, cell.Cell, plan.Incoming, displaced), func(victim preemption.Victim) bool {
 		return p.takesQuotaOfSuspendedJob(now, task, victim.Task)
 	})
-	preemption.DelayForSaves(now, task, preemption.FindSaveEnd(p, now, task, victims), func(start int64) bool {
+	saveEnd := preemption.FindSaveEnd(p, now, task, victims)
+	preemption.DelayForSaves(now, task, saveEnd, func(start int64) bool {
 		delayed := p.newCellPlan(now, cell)
 		delayed.MayAwaitSlot = true
 		if isUninterruptibleOn(task, cell) {
@@ -91,6 +93,10 @@ func (p *Planner) delayPlanForSaves(now int64, plan *preemption.Plan, task *ledg
 		}
 		return isFound
 	})
+	isNewInstance := !ledger.IsStarted(task) && lifecycle.IsImmediate(now, plan.Incoming[0].Start)
+	if saveEnd != 0 && isNewInstance && rank != ledger.RankCritical && now+preemption.ComputeMaxDelay(now, task) >= saveEnd {
+		return nil
+	}
 	return plan
 }
 
@@ -163,24 +169,6 @@ func hasSignalDue(time int64, task *ledgerpb.Task) bool {
 	return task.GetMove() != nil || signalAt != 0 && signalAt <= time
 }
 
-// evictsJobBeforeItResumes reports whether victims evict a job that could resume now and then handle its stop signal, but not once task holds the quota.
-// A task with the slack for that save waits until the job has resumed, and then takes the quota as from any running job.
-func (p *Planner) evictsJobBeforeItResumes(now int64, task *ledgerpb.Task, victims []*ledgerpb.Task) bool {
-	return slices.ContainsFunc(victims, func(victim *ledgerpb.Task) bool {
-		job := p.state.Task(victim.Id)
-		if !victim.Eviction.GetTakesFootprint() || !p.takesQuotaOfSuspendedJob(now, task, job) || preemption.ComputeMaxDelay(now, task) < minRetryDelay+job.Spec.StopGracePeriod {
-			return false
-		}
-		if _, isBlocked := p.checkQuota(job, p.getTenant(job.Tenant)); isBlocked {
-			return false
-		}
-		cell := p.fleet.cells.Get(job.Cell)
-		demand := p.newCellDemand(now, job, cell)
-		profile, isFound := p.getBudget(now, job, cell).Fit(&demand, nil)
-		return isFound && lifecycle.IsImmediate(now, profile[0].Start)
-	})
-}
-
 // takesQuotaOfSuspendedJob reports whether job is suspended, saves only on its stop signal, and lacks the power quota to resume beside a reservation of task.
 func (p *Planner) takesQuotaOfSuspendedJob(now int64, task, job *ledgerpb.Task) bool {
 	return job.Tenant == task.Tenant && job.Phase == ledger.PhaseActive && job.Lease == nil && ledger.SavesOnStopSignal(job) && preemption.FindSaveStart(now, job) == Never &&
@@ -196,7 +184,7 @@ func (p *Planner) MustSaveBeforeMove(now int64, task *ledgerpb.Task, target life
 		return false
 	}
 	// The profile may already wait for those saves, and a part of their time is better than none.
-	delay := max(0, now+p.estimateSaveTime(task)+preemption.MinSaveDelay+preemption.ReservedSlack-profile[0].Start)
+	delay := max(0, now+p.estimateSaveTime(task)+minRetryDelay+preemption.ReservedSlack-profile[0].Start)
 	for _, grant := range profile {
 		for _, step := range target.Cell.Timeline.Steps(grant.Start + delay) {
 			if step.Start < grant.End+delay && !grant.Load.FitsIn(step.Limit) {
@@ -204,7 +192,7 @@ func (p *Planner) MustSaveBeforeMove(now int64, task *ledgerpb.Task, target life
 			}
 		}
 	}
-	return getEnd(profile)+delay < task.Spec.Deadline
+	return getEnd(profile)+delay < task.Spec.Deadline || preemption.ComputeMaxDelay(now, task) >= p.estimateSaveTime(task)+preemption.ReservedSlack
 }
 
 // startSave begins a move without a target that saves the job of old before it yields to claim, and reports whether it has.
@@ -301,7 +289,9 @@ func (p *Planner) ReserveGracePeriod(now int64, task *ledgerpb.Task, newRecords 
 		return nil
 	}
 	if lifecycle.GetGracePeriod(now, task) == 0 {
-		if _, isBlocked := p.checkQuota(task, p.getTenant(task.Tenant)); isBlocked || !preemption.HasUnsavedWork(now, task) {
+		// A task that waits for the same quota may be waiting for this save.
+		owner := p.getTenant(task.Tenant)
+		if _, isExceeded := owner.quota.FindExcess(task, umbrav1.Priority_PRIORITY_CRITICAL, owner.getLeasedQuota()); isExceeded && !ledger.HoldsQuota(task) || !preemption.HasUnsavedWork(now, task) {
 			return nil
 		}
 	}

@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// disturbanceRecoveryTime is for how long after its repair a fault or a cut excuses a loss.
+	// disturbanceRecoveryTime is for how long after its repair a fault or a cut excuses a restart or a rejection.
 	disturbanceRecoveryTime = 10 * time.Second
+	// saveRecoveryTime is the same for a loss of work.
+	saveRecoveryTime = 3 * time.Second
 	// maxSaveTime bounds, in milliseconds, the save time of any job of the contention workload.
 	maxSaveTime = 12_000
 	// rejectionMargin is the milliseconds before its deadline at which a task stops waiting.
@@ -53,8 +55,6 @@ type taskHistory struct {
 	leaseEvictorID uint64
 	// evictorID is the last task that an eviction of that instance has named, or 0.
 	evictorID uint64
-	// receivers lists the cells to which a move of that instance has sent its state.
-	receivers []string
 	// losingRecord is its previous record during a transaction that takes power or time from that instance.
 	// shortenedEpochs has the epochs in which an urgent higher rank has done so, unless a profile has covered the job since.
 	losingRecord    *ledgerpb.Task
@@ -81,15 +81,15 @@ func (c *contentionChecker) recordFault(duration time.Duration) { c.recordCellFa
 // recordCellFault is recordFault for the named cell.
 func (c *contentionChecker) recordCellFault(cellName string, duration time.Duration) {
 	c.recordDisturbance(cellName, duration)
-	end := c.shard.cluster.Now() + duration + disturbanceRecoveryTime
+	end := c.shard.cluster.Now() + duration + saveRecoveryTime
 	c.cellDisturbances[cellName] = disturbance{c.cellDisturbances[cellName].until, max(c.cellDisturbances[cellName].faultyUntil, end)}
 }
 
-// recordDisturbance is recordCellFault for a fault or a cut.
+// recordDisturbance is recordCellFault for a fault or a cut. With an empty cellName, it excuses no loss of work.
 func (c *contentionChecker) recordDisturbance(cellName string, duration time.Duration) {
-	end := c.shard.cluster.Now() + duration + disturbanceRecoveryTime
-	c.disturbedUntil = max(c.disturbedUntil, end)
-	c.cellDisturbances[cellName] = disturbance{max(c.cellDisturbances[cellName].until, end), c.cellDisturbances[cellName].faultyUntil}
+	end := c.shard.cluster.Now() + duration
+	c.disturbedUntil = max(c.disturbedUntil, end+disturbanceRecoveryTime)
+	c.cellDisturbances[cellName] = disturbance{max(c.cellDisturbances[cellName].until, end+saveRecoveryTime), c.cellDisturbances[cellName].faultyUntil}
 	for _, history := range c.histories {
 		history.feasibleSince = 0
 	}
@@ -144,7 +144,6 @@ func (c *contentionChecker) checkRestart(started *job) {
 	task, history, cluster := started.task, c.histories[started.task.Id], c.shard.cluster
 	previous, previousStart, wasDrained, evictorID := history.instance, history.startedAt, history.wasDrained, history.evictorID
 	history.instance, history.startedAt, history.wasDrained, history.evictorID = started, cluster.Now(), false, 0
-	history.receivers = slices.Clone(task.Move.GetChain())
 	if previous == nil {
 		history.firstStartedAt = cluster.Now()
 		return

@@ -76,10 +76,17 @@ func (f contentionFixture) stopJobWithoutSlack(cause ledgerpb.EvictionCause) {
 	f.stopJobBeforeDeadline(62_000)
 }
 
-// stopJobDuringFault stops the job for no task, during a fault of the named cell. Its state has been sent to p0-c1.
+// stopJobDuringFault stops the job for no task, during a fault of the named cell.
 func (f contentionFixture) stopJobDuringFault(cellName string) {
-	f.histories[f.job.task.Id].receivers = []string{"p0-c1"}
 	f.recordCellFault(cellName, time.Second)
+	f.checkSaveTime(f.job)
+}
+
+// stopJobAfterFault stops the job for no task, delay after the repair of its cell.
+func (f contentionFixture) stopJobAfterFault(delay time.Duration) {
+	f.recordCellFault("p0-c0", 0)
+	f.shard.cluster.Schedule(delay, func() {})
+	f.shard.cluster.RunUntil(delay, nil)
 	f.checkSaveTime(f.job)
 }
 
@@ -389,7 +396,8 @@ func TestContentionCheckerFindsPlantedViolations(t *testing.T) {
 		"long job is preempted":            {func(f contentionFixture) { f.stopJobWithoutSlack(ledgerpb.EvictionCause_EVICTION_CAUSE_PREEMPTION) }, "save time:"},
 		"urgency that has passed":          {contentionFixture.stopJobAfterItsRecovery, "save time:"},
 		"fault of the job's cell":          {func(f contentionFixture) { f.stopJobDuringFault("p0-c0") }, ""},
-		"fault of a receiver":              {func(f contentionFixture) { f.stopJobDuringFault("p0-c1") }, ""},
+		"fault that has just ended":        {func(f contentionFixture) { f.stopJobAfterFault(2 * time.Second) }, ""},
+		"fault that has long ended":        {func(f contentionFixture) { f.stopJobAfterFault(4 * time.Second) }, "save time:"},
 		"fault of another cell":            {func(f contentionFixture) { f.stopJobDuringFault("p0-c2") }, "save time:"},
 		"cut of the job's cell":            {func(f contentionFixture) { f.stopJobDuringCut("p0-c0") }, ""},
 		"cut of another cell":              {func(f contentionFixture) { f.stopJobDuringCut("p0-c1") }, "save time:"},

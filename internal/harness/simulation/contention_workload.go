@@ -171,9 +171,13 @@ func (w *contentionWorkload) injectFault() {
 	if repair := selected.inject(duration); repair != nil {
 		w.counters["fault: "+selected.name]++
 		w.Logf("FAULT %s for %v", selected.name, duration)
-		if strings.HasPrefix(selected.name, "limit ") {
+		switch {
+		case strings.HasPrefix(selected.name, "limit "):
 			w.checker.recordDisturbance(w.lastFaultyCell, duration)
-		} else {
+		case selected.name == "leadership transfer": // It takes effect at once, whatever duration is.
+			w.checker.recordDisturbance("", duration)
+			w.checker.recordFault(0)
+		default:
 			w.checker.recordCellFault(w.lastFaultyCell, duration)
 		}
 		w.callLater("a repair", duration, repair)

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"slices"
 	"time"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -17,7 +16,6 @@ func (c *contentionChecker) observeSave(history *taskHistory, old, task *ledgerp
 	if !occupiesMemory(old) {
 		return
 	}
-	history.receivers = append(history.receivers, task.Move.GetChain()...)
 	isEnded := getStop(old) == nil && (getStop(task) != nil || task.Epoch != old.Epoch)
 	hasNewClaim := task.Eviction != nil && (old.Eviction == nil || task.Eviction.ReleaseAt < old.Eviction.ReleaseAt || task.Eviction.TakesFootprint && !old.Eviction.TakesFootprint)
 	switch {
@@ -43,11 +41,10 @@ func (c *contentionChecker) judgeLoss(history *taskHistory) {
 	}
 }
 
-// isSaveDisturbed reports whether the servers, the job's cell or a receiver of its state have a fault. With countsCuts, so does a cut of its own cell.
+// isSaveDisturbed reports whether the servers or the job's cell have a fault. With countsCuts, so does a cut of its own cell.
 func (c *contentionChecker) isSaveDisturbed(stopped *job, countsCuts bool) bool {
-	now := c.shard.cluster.Now()
-	return countsCuts && now < c.cellDisturbances[stopped.task.Cell].until ||
-		slices.ContainsFunc(append([]string{"", stopped.task.Cell}, c.histories[stopped.task.Id].receivers...), func(name string) bool { return now < c.cellDisturbances[name].faultyUntil })
+	now, own := c.shard.cluster.Now(), c.cellDisturbances[stopped.task.Cell]
+	return countsCuts && now < own.until || now < max(own.faultyUntil, c.cellDisturbances[""].faultyUntil)
 }
 
 // checkSaveTime checks that a program which can save its state loses no work when it is stopped,
@@ -95,7 +92,7 @@ func (c *contentionChecker) hasUrgentHigherRank(stopped *job) bool {
 	evictorID := c.histories[stopped.task.Id].evictorID
 	evictor := c.shard.liveTasks[evictorID]
 	for _, other := range c.shard.liveTasks {
-		isPlaced := other.Id == evictorID || c.shard.hasReservation(other) || other.Move.GetTarget() != ""
+		isPlaced := other.Id == evictorID || other.Lease == nil && !ledger.HasJobExited(other) && (c.shard.hasReservation(other) || other.Move.GetTarget() != "")
 		if other.Id == stopped.task.Id || !isPlaced || !c.sharesBudget(other, stopped.task) && other.Id != evictorID || !c.isUrgent(other, stopped) {
 			continue
 		}

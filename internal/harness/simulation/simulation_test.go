@@ -172,10 +172,12 @@ func TestContendedJobsKeepTheirSaves(t *testing.T) {
 	for _, seed := range []uint64{9505800, 9512216, 9513525, 9517544, 9517721, 9518060, 9519957, 9519979} {
 		require.NoError(t, Run(WorkloadContention, seed, nil).Err)
 	}
-	require.NoError(t, Run(WorkloadSaves, 102000724, nil).Err)
-	require.NoError(t, Run(WorkloadSaves, 102002736, nil).Err)
+	require.NoError(t, Run(WorkloadContention, 112005082, nil).Err)
+	for _, seed := range []uint64{5200757, 101004348, 101011569, 101012618, 102000724, 102002736, 112009634} {
+		require.NoError(t, Run(WorkloadSaves, seed, nil).Err)
+	}
+	requireKnownViolation(t, WorkloadSaves, 112001827, "contention-loses-save", "save time: epoch 1 on p1-c0 lost 9.75s")
 	requireKnownViolation(t, WorkloadSaves, 101001745, "contention-loses-save", "power wait: the move of epoch 1 from p0-c0 discarded 1.75s")
-	requireKnownViolation(t, WorkloadSaves, 101012618, "contention-loses-save", "restarts: task 82 ")
 }
 
 func TestWindowAfterAMaintenanceDoesNotStartOnALostCell(t *testing.T) {

@@ -2390,8 +2390,10 @@ type Recovery struct {
 	PausedTime int64 `protobuf:"varint,482,opt,name=paused_time,json=pausedTime,proto3" json:"paused_time,omitempty"`
 	// What the planner expects for full_copy_millionths from the shard's other jobs; 0 for a million.
 	ExpectedCopyMillionths int64 `protobuf:"varint,483,opt,name=expected_copy_millionths,json=expectedCopyMillionths,proto3" json:"expected_copy_millionths,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// How long the last move of an overrunning program took until its handoff; 0 before the first.
+	LastSaveTime  int64 `protobuf:"varint,484,opt,name=last_save_time,json=lastSaveTime,proto3" json:"last_save_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Recovery) Reset() {
@@ -2497,6 +2499,13 @@ func (x *Recovery) GetPausedTime() int64 {
 func (x *Recovery) GetExpectedCopyMillionths() int64 {
 	if x != nil {
 		return x.ExpectedCopyMillionths
+	}
+	return 0
+}
+
+func (x *Recovery) GetLastSaveTime() int64 {
+	if x != nil {
+		return x.LastSaveTime
 	}
 	return 0
 }
@@ -5673,7 +5682,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0fpreparing_epoch\x18\x89\x04 \x01(\x04R\x0epreparingEpoch\x121\n" +
 	"\x14rejection_held_until\x18\xe2\x04 \x01(\x03R\x12rejectionHeldUntilB\f\n" +
 	"\n" +
-	"_exit_code\"\xf5\x03\n" +
+	"_exit_code\"\x9c\x04\n" +
 	"\bRecovery\x12%\n" +
 	"\x0elocal_interval\x18\x01 \x01(\x03R\rlocalInterval\x12)\n" +
 	"\x10partner_interval\x18\x02 \x01(\x03R\x0fpartnerInterval\x12*\n" +
@@ -5688,7 +5697,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"deltaBytes\x12 \n" +
 	"\vpaused_time\x18\xe2\x03 \x01(\x03R\n" +
 	"pausedTime\x129\n" +
-	"\x18expected_copy_millionths\x18\xe3\x03 \x01(\x03R\x16expectedCopyMillionths\"x\n" +
+	"\x18expected_copy_millionths\x18\xe3\x03 \x01(\x03R\x16expectedCopyMillionths\x12%\n" +
+	"\x0elast_save_time\x18\xe4\x03 \x01(\x03R\flastSaveTime\"x\n" +
 	"\vEngineFault\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12,\n" +
 	"\x12is_restore_failure\x18\x02 \x01(\bR\x10isRestoreFailure\x12#\n" +

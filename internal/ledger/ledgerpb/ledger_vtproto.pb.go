@@ -2057,6 +2057,13 @@ func (m *Recovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastSaveTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastSaveTime))
+		i--
+		dAtA[i] = 0x1e
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.ExpectedCopyMillionths != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpectedCopyMillionths))
 		i--
@@ -5565,6 +5572,9 @@ func (m *Recovery) SizeVT() (n int) {
 	}
 	if m.ExpectedCopyMillionths != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpectedCopyMillionths))
+	}
+	if m.LastSaveTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastSaveTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12323,6 +12333,25 @@ func (m *Recovery) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExpectedCopyMillionths |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 484:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastSaveTime", wireType)
+			}
+			m.LastSaveTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastSaveTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

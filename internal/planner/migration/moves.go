@@ -252,6 +252,9 @@ func (m *Manager) chooseTransferHeat(task *ledgerpb.Task, target *ledger.Cell, d
 func (m *Manager) TransferOwnership(transaction *ledgerpb.Transaction, task *ledgerpb.Task) *ledgerpb.Result {
 	now, move := transaction.Time, task.Move
 	task.MoveCount++
+	if task.Spec.Exec != nil && task.Lease != nil && !move.DiscardsWork {
+		lifecycle.EditRecovery(task).LastSaveTime = now - move.StartedAt
+	}
 	if move.Target == "" {
 		lifecycle.EvictFromCell(now, task)
 		m.placer.DecideOrReject(now, task, move.Reason)

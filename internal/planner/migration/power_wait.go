@@ -47,7 +47,7 @@ func (m *Manager) handleLackOfPower(now int64, old *ledgerpb.Task) *ledgerpb.Res
 		return commit.EmptyResult
 	case lacksPowerToSave(now, old) && m.continueGracePeriod(now, old):
 		return commit.EmptyResult
-	case !m.mayAwaitPower(now, old):
+	case !m.mayAwaitPower(now, old) && (old.Spec.ForbidSuspension || ledger.HasScheduledEviction(old) || m.mayDiscardWork(now, old, old.Move)):
 		task.Move = ledger.CopyMessage(old.Move)
 		task.Move.DiscardsWork = true
 	case !lacksPowerToSave(now, old):

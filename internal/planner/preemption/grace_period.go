@@ -14,22 +14,45 @@ import (
 // from now on. It returns the next revisions of the tasks that it postpones for that, which exclude those of newRecords.
 // If the other tasks cannot yield enough, the job gets half of its grace period, and so on.
 func ReserveGracePeriod(state *ledger.State, host Host, now int64, cell *ledger.Cell, task *ledgerpb.Task, newRecords []*ledgerpb.Task) []*ledgerpb.Task {
-	present, isRunning := lifecycle.AppendGrants(nil, ledger.GetProfile(task), now), lifecycle.GetGracePeriod(now, task) > 0
 	duration := task.Spec.StopGracePeriod
-	if !isRunning {
+	if lifecycle.GetGracePeriod(now, task) == 0 {
 		duration += lifecycle.ProfilePadding
 	}
-	duration = min(duration, min(GetReleaseTime(task), task.Spec.Deadline)-now)
 	// An overrun that restarts without its whole grace period would do so again in the time that it gains, and postpone the same window again.
-	mayPostpone := !task.Lease.GetIsInitial() || ComputeInitialSaveTime(task.Spec, task.Spec.Deadline-now) >= task.Spec.StopGracePeriod ||
+	// It postpones that only with ProlongSave, once it proves to need the time.
+	mayPostpone := !task.Lease.GetIsInitial() || ComputeInitialSaveTime(task, task.Spec.Deadline-now) >= task.Spec.StopGracePeriod ||
 		lifecycle.EstimateLostWork(now, task, lifecycle.InterruptionFence) >= task.Spec.Power*task.Spec.StopGracePeriod
-	for ; duration > lifecycle.StartLead; duration /= 2 {
-		gaps := listGaps(present, timeline.Grant{Start: now, End: now + duration, Load: lifecycle.GetMinLoad(task.Spec)})
-		if len(gaps) == 0 {
+	return reserveSaveTime(state, host, now, cell, task, newRecords, now+duration, now+duration, mayPostpone)
+}
+
+// ProlongSave is ReserveGracePeriod for a move that has begun. The job keeps its power until powerEnd, and its footprint until end.
+func ProlongSave(state *ledger.State, host Host, now int64, cell *ledger.Cell, task *ledgerpb.Task, powerEnd, end int64) []*ledgerpb.Task {
+	return reserveSaveTime(state, host, now, cell, task, nil, powerEnd, end, true)
+}
+
+// reserveSaveTime reserves the least power of the job until powerEnd, and its footprint from a scheduled eviction until end, or else for a part of that time.
+func reserveSaveTime(state *ledger.State, host Host, now int64, cell *ledger.Cell, task *ledgerpb.Task, newRecords []*ledgerpb.Task, powerEnd, end int64, mayPostpone bool) []*ledgerpb.Task {
+	present, isRunning, releaseAt := lifecycle.AppendGrants(nil, ledger.GetProfile(task), now), lifecycle.GetGracePeriod(now, task) > 0, GetReleaseTime(task)
+	shorten := func(duration int64) int64 {
+		if releaseAt < now+duration {
+			return max(duration/2, releaseAt-now)
+		}
+		return duration / 2
+	}
+	for duration := min(end, task.Spec.Deadline) - now; duration > lifecycle.StartLead; duration = shorten(duration) {
+		gaps := listGaps(present, timeline.Grant{Start: now, End: min(powerEnd, now+duration), Load: lifecycle.GetMinLoad(task.Spec)})
+		grants := slices.Clip(gaps)
+		if releaseAt < now+duration {
+			grants = append(grants, timeline.Grant{Start: max(now, releaseAt), End: now + duration, Load: ledger.GetInstanceFootprint(task.Spec)})
+		}
+		if len(grants) == 0 {
 			break
 		}
-		postponed, isFound := makeRoom(state, host, now, cell, gaps, append(slices.Clip(newRecords), task))
+		postponed, isFound := makeRoom(state, host, now, cell, grants, append(slices.Clip(newRecords), task))
 		if isFound && (mayPostpone || len(postponed) == 0) {
+			if len(gaps) == 0 {
+				return postponed
+			}
 			profile := slices.SortedFunc(slices.Values(append(present, gaps...)), func(a, b timeline.Grant) int { return cmp.Compare(a.Start, b.Start) })
 			if lifecycle.ReplaceProfile(now, task, profile); task.Lease != nil {
 				task.Lease.ExpiresAt = task.Spec.Deadline
@@ -53,7 +76,7 @@ func listGaps(profile []timeline.Grant, grant timeline.Grant) (gaps []timeline.G
 	return gaps
 }
 
-// makeRoom returns the next revisions of the tasks that it postpones so that the power of grants is free on cell, and whether it then is.
+// makeRoom returns the next revisions of the tasks that it postpones so that grants are free on cell, and whether they then are.
 // The firm leases keep their least power meanwhile.
 func makeRoom(state *ledger.State, host Host, now int64, cell *ledger.Cell, grants []timeline.Grant, newRecords []*ledgerpb.Task) ([]*ledgerpb.Task, bool) {
 	var budget timeline.Timeline
@@ -72,7 +95,7 @@ func makeRoom(state *ledger.State, host Host, now int64, cell *ledger.Cell, gran
 		}
 	}
 	budget.AddProfile(grants)
-	revisions := shiftReservations(host, now, cell, &budget, newRecords)
+	revisions := shiftReservations(host, now, cell, &budget, newRecords, ledger.HasAdvanceReservation)
 	for _, task := range revisions {
 		ledger.AddReservations(&budget, state.Task(task.Id), cell.Name, -1)
 		ledger.AddReservations(&budget, task, cell.Name, 1)

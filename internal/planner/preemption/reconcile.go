@@ -456,7 +456,7 @@ func (r *reconciliation) findWindowClaim(task *ledgerpb.Task, footprint timeline
 		mayEvict := task.Lease != nil || revokesLoan || rank > ownRank || window.task.Id == task.Eviction.BeneficiaryId && ledger.Outranks(window.task, rank, task, ownRank)
 		shortfall := window.findShortfall(footprint, r.budget.At(max(r.now, window.start)).Free().Minus(r.keptFootprint))
 		// Without the occupant, the window would still wait for a job that has outlasted its reservation.
-		isFutile := shortfall.Available < 0 && !ledger.HasScheduledEviction(task)
+		isFutile := shortfall.Available < 0 && window.start < GetReleaseTime(task) && (!ledger.HasScheduledEviction(task) || window.task.Id != task.Eviction.BeneficiaryId)
 		if mayEvict && shortfall.IsFound() && !isFutile {
 			claim := newClaim(CausePreemption, window.task.Id, shortfall)
 			claim.RevokesLoan = revokesLoan

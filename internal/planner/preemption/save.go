@@ -15,7 +15,7 @@ const (
 	// CaptureTime is what a job gets to capture and commit its state, besides its grace period and the transfer.
 	CaptureTime = 5_000
 	// MinSaveDelay is the least part of a save time that is worth the slack of a task.
-	MinSaveDelay = 1_000
+	MinSaveDelay = 250
 	// ReservedSlack is the slack that a task keeps when it waits for a save.
 	ReservedSlack = 2_000
 	// minInitialRun is the least run of a restarted instance that still leaves its whole grace period.
@@ -201,22 +201,27 @@ func HasUnsavedWork(now int64, task *ledgerpb.Task) bool {
 	return ledger.EstimateWorkDone(task, now) > ledger.GetResumePoint(task).GetWorkDone()
 }
 
-// HasJustResumed reports whether the task's job has run for less than minInitialRun since its resume point.
+// HasJustResumed reports whether the task's instance has run for less than minInitialRun since the resume point of an earlier one.
 func HasJustResumed(now int64, task *ledgerpb.Task) bool {
-	return ledger.EstimateWorkDone(task, now)-ledger.GetResumePoint(task).GetWorkDone() < task.Spec.Power*minInitialRun
+	point := ledger.GetResumePoint(task)
+	return point.GetContent().GetEpoch() != task.Epoch && ledger.EstimateWorkDone(task, now)-point.GetWorkDone() < task.Spec.Power*minInitialRun
 }
 
-// ComputeInitialSaveTime returns what the lease of a restarted overrun must have for its next save. That is a short grace period
-// in full, within half of slack. A long one would keep the job from most leases, so it gets half of whichever it has.
-func ComputeInitialSaveTime(spec *ledgerpb.Spec, slack int64) int64 {
-	if spec.StopGracePeriod > maxInitialRun {
+// ComputeInitialSaveTime returns what the lease of a restarted overrun must have for its next save, within half of slack: the time
+// of its last one, and a short grace period in full, but at least half of CaptureTime. A long one would keep the job from most leases.
+func ComputeInitialSaveTime(task *ledgerpb.Task, slack int64) int64 {
+	if task.Spec.Exec == nil {
 		return minInitialRun
 	}
-	return max(minInitialRun, min(spec.StopGracePeriod, slack/2))
+	saveTime := task.Recovery.GetLastSaveTime()
+	if task.Spec.StopGracePeriod <= maxInitialRun {
+		saveTime = max(saveTime, task.Spec.StopGracePeriod, CaptureTime/2)
+	}
+	return max(minInitialRun, min(saveTime, slack/2))
 }
 
 // computeInitialRunEnd returns until when an instance that has started on its lease runs before it saves: for half of that lease.
-// If the lease has room for the grace period, the run ends early enough for that. The result is 0 for any other instance.
+// If the lease has room for the grace period, or for the time of its last save, the run ends early enough for that. The result is 0 for any other instance.
 func computeInitialRunEnd(task *ledgerpb.Task) int64 {
 	if !task.Lease.GetIsInitial() {
 		return 0
@@ -225,6 +230,9 @@ func computeInitialRunEnd(task *ledgerpb.Task) int64 {
 	runTime := duration / 2
 	if spareTime := duration - task.Spec.StopGracePeriod; spareTime >= minInitialRun {
 		runTime = min(runTime, maxInitialRun, spareTime)
+	}
+	if spareTime := duration - task.Recovery.GetLastSaveTime(); spareTime >= minInitialRun {
+		runTime = min(runTime, spareTime)
 	}
 	return task.Lease.GrantedAt + runTime
 }

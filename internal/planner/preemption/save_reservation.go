@@ -90,7 +90,7 @@ func (c *Reconciler) reserveSaves(cell *ledger.Cell, transaction *ledgerpb.Trans
 		budget := &unallotted.budget
 		budget.AddProfile(r.listHeldGrants(saves, r.now+duration))
 		budget.Remove(r.now+duration, timeline.Forever, r.indefiniteFootprint) // A window that waits for such a job may still be shifted.
-		revisions := shiftReservations(c.planner.NewHost(cell), r.now, cell, budget, transaction.Tasks)
+		revisions := shiftReservations(c.planner.NewHost(cell), r.now, cell, budget, transaction.Tasks, r.mayReviseRecord)
 		if len(revisions) == 0 {
 			continue
 		}
@@ -109,7 +109,13 @@ func (c *Reconciler) reserveSaves(cell *ledger.Cell, transaction *ledgerpb.Trans
 	return r
 }
 
-// addRevisions adds revisions to transaction. If that already has a record of the task, which is then a window, it changes that record, which the caller's reply shares.
+// mayReviseRecord reports whether task, a record of the transaction, is a window, or an instance that stays as it is but for its profile.
+func (r *reconciliation) mayReviseRecord(task *ledgerpb.Task) bool {
+	old := r.state.Task(task.Id)
+	return ledger.HasAdvanceReservation(task) || ledger.IsStarted(old) && ledger.IsStarted(task) && old.Epoch == task.Epoch && task.Move == nil
+}
+
+// addRevisions adds revisions to transaction. If that already has a record of the task, it changes that record, which the caller's reply shares.
 // getCommitted returns the ledger's record of a task, or nil.
 func addRevisions(transaction *ledgerpb.Transaction, revisions []*ledgerpb.Task, getCommitted func(id uint64) *ledgerpb.Task) {
 	for _, revision := range revisions {
@@ -119,6 +125,7 @@ func addRevisions(transaction *ledgerpb.Transaction, revisions []*ledgerpb.Task,
 				revision.Decision.Version, revision.Decision.Verdict = task.Decision.Version, task.Decision.Verdict
 			}
 			task.Reservation, task.StorageCells, task.Decision = revision.Reservation, revision.StorageCells, revision.Decision
+			task.WorkDone, task.WorkTime = revision.WorkDone, revision.WorkTime
 		} else {
 			transaction.Tasks = append(transaction.Tasks, revision)
 		}

@@ -14,20 +14,22 @@ import (
 const maxShiftRounds = 8
 
 // shift places the reservations of a cell again. Each keeps its profile if that still fits. They go in their present order, or else
-// by deadline. If one fits in neither order, those with little slack stay, and so does each that then fits nowhere.
+// by deadline, and then with each window as early as it fits. If one still fits nowhere, those with little slack stay, and so does each that then fits nowhere.
 type shift struct {
 	host     Host
 	now      int64
 	cellName string
 	budget   timeline.Timeline
+	// advancesWindows is set while each window takes the earliest fit, instead of keeping its own.
+	advancesWindows bool
 }
 
 // shiftReservations returns the next revisions of the tasks that it postpones to make room in budget, which contains
-// all reservations of cell. Every task still finishes in time. newRecords replace their tasks, and only the windows among them may be postponed.
-func shiftReservations(host Host, now int64, cell *ledger.Cell, budget *timeline.Timeline, newRecords []*ledgerpb.Task) []*ledgerpb.Task {
+// all reservations of cell. Every task still finishes in time. newRecords replace their tasks, and only those that satisfy mayRevise may be postponed.
+func shiftReservations(host Host, now int64, cell *ledger.Cell, budget *timeline.Timeline, newRecords []*ledgerpb.Task, mayRevise func(*ledgerpb.Task) bool) []*ledgerpb.Task {
 	tasks := slices.DeleteFunc(slices.Collect(cell.Tasks()), func(task *ledgerpb.Task) bool { return findTask(newRecords, task.Id) != nil })
 	for _, task := range newRecords {
-		if ledger.HasAdvanceReservation(task) {
+		if mayRevise(task) {
 			tasks = append(tasks, task)
 		}
 	}
@@ -37,12 +39,13 @@ func shiftReservations(host Host, now int64, cell *ledger.Cell, budget *timeline
 	})
 	s := shift{host: host, now: now, cellName: cell.Name}
 	byDeadline := slices.SortedStableFunc(slices.Values(tasks), func(a, b *ledgerpb.Task) int { return cmp.Compare(a.Spec.Deadline, b.Spec.Deadline) })
-	for _, order := range [][]*ledgerpb.Task{tasks, byDeadline} {
+	for index, order := range [][]*ledgerpb.Task{tasks, byDeadline, byDeadline} {
+		s.advancesWindows = index == 2
 		if revisions, failedIndex := s.placeTasks(budget, order); failedIndex < 0 {
 			return revisions
 		}
 	}
-	tasks = slices.DeleteFunc(tasks, lacksSlack)
+	s.advancesWindows, tasks = false, slices.DeleteFunc(tasks, lacksSlack)
 	for range maxShiftRounds {
 		revisions, failedIndex := s.placeTasks(budget, tasks)
 		if failedIndex < 0 {
@@ -115,6 +118,8 @@ func (s *shift) placeTasks(budget *timeline.Timeline, tasks []*ledgerpb.Task) (r
 			cause, _ := lifecycle.ToCause(shortfall)
 			lifecycle.DecideTask(s.now, task, cause)
 			revisions = append(revisions, task)
+		} else if task = s.advanceWindow(old); task != nil {
+			revisions = append(revisions, task)
 		}
 		s.budget.AddProfile(grants)
 		if task != nil {
@@ -123,6 +128,19 @@ func (s *shift) placeTasks(budget *timeline.Timeline, tasks []*ledgerpb.Task) (r
 		}
 	}
 	return revisions, -1
+}
+
+// advanceWindow returns the next revision of old with an earlier window that is not yet due, or nil.
+func (s *shift) advanceWindow(old *ledgerpb.Task) *ledgerpb.Task {
+	if !s.advancesWindows || ledger.IsStarted(old) {
+		return nil
+	}
+	task := s.postponeTask(old)
+	if task == nil || task.Reservation[0].Start >= old.Reservation[0].Start {
+		return nil
+	}
+	lifecycle.DecideTask(s.now, task, lifecycle.GetCause(old))
+	return task
 }
 
 // postponeTask returns the next revision of old with a profile that fits the budget, or nil. It leaves the task ReservedSlack, or half of its slack.
@@ -143,7 +161,11 @@ func (s *shift) postponeTask(old *ledgerpb.Task) *ledgerpb.Task {
 		lifecycle.ReplaceProfile(s.now, task, profile)
 		return task
 	}
-	demand.Start = max(demand.Start, old.Reservation[0].Start)
+	if s.advancesWindows {
+		demand.Start = max(demand.Start, s.now+2*lifecycle.StartLead)
+	} else {
+		demand.Start = max(demand.Start, old.Reservation[0].Start)
+	}
 	profile, isFound := s.host.FitIncoming(s.now, old, &s.budget, &demand, true)
 	if !isFound {
 		return nil
