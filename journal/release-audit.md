@@ -48,7 +48,7 @@ One check fails there: a shard that has just been added refused two submissions 
 - On 68130d2: the runs of 51 faults, the restore, and the other faults of the 335 s run. No run is known to have made the planner a second late,
   which is when that commit takes effect.
 - The benchmarks. The audit repeated no performance figure.
-- Fleets of over 640 cells, states of over 2 MB in this round, and retention over real days.
+- Fleets of over 640 cells, states of over 2 MB in this round of the audit, and retention over real days.
 - A restore across real machines: `--restore` uses new names and addresses on one.
 - A rolling upgrade between two builds, and a destroyed machine. Wiped disks stood in for the latter.
 - Quotas on critical power and storage, the history limit and the receive budget; fair shares and goodput, which are targets, not promises.

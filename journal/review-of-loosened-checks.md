@@ -150,5 +150,5 @@ The same tester read these changes of other authors.
 | The [rule on saves](saves-in-one-place.md#the-rule-in-the-simulation) judges the named evictor (64e2692e) | Stricter in four ways, and wider in five. All five are undone: a long job's expiry, an urgent lower rank behind the evictor, a raised time limit, and the corrections of the rules on rank and on power waits. The first two have planted violations. Seed 9517721 passes under the former rule, and 91000005 is an expected failure again. |
 | A frozen job is fenced after its save time, and not after one failed save (64e2692e); a window that awaits its predecessor lasts 3 s (669fc102) | Both tests follow a change of the planner. |
 
-The tester loosened one check itself, which the lead approved. The audit's `device_use` ended a use at the cell's event of the exit, which follows the storing of the result, in one run by 1.8 s.
+The tester loosened one check itself, which a developer approved. The audit's `device_use` ended a use at the cell's event of the exit, which follows the storing of the result, in one run by 1.8 s.
 It now ends at the commit that shows `STORING`. So it relies on the cell's report of the job's end, and would miss one that comes too early.

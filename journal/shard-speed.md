@@ -47,7 +47,7 @@ for Go's string maps, whose lookup is too long for several to overlap.
 Pacing the collector by time was committed together with huge pages, and its own gain was not measured; the first row
 has a fixed `GOGC`.
 
-Generated marshalling code (vtprotobuf) was considered and not built in this round. Moving the encoder removes all of its
+Generated marshalling code (vtprotobuf) was considered and not built. Moving the encoder removes all of its
 time from the loop, not two thirds, and needs no second code generator.
 
 ## End to end
