@@ -24,6 +24,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/cluster/seal"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/server/serverpb"
 	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
@@ -75,16 +76,18 @@ type clusterModel struct {
 	downUntil []time.Time
 	// restoredAt is the time of the last restore, which lasts for 10 s.
 	restoredAt time.Time
-	// submittedRuns has the runs that have had a task in any history. conflictingIDs has the request IDs that came with two specs.
-	submittedRuns  map[string]bool
-	conflictingIDs []string
+	// submittedRuns has the runs that have had a task in any history. conflictingIDs has the request IDs that came with two specs,
+	// other than by a postponed start. committedStarts has the last start of each run that was stored before its first task.
+	submittedRuns   map[string]bool
+	conflictingIDs  []string
+	committedStarts map[string]time.Time
 }
 
 func newClusterModel(seed uint64, shardCount int) *clusterModel {
 	model := &clusterModel{
 		view:         &directory.View{Directory: directory.Directory{Directory: &directorypb.Directory{SealingKeys: [][]byte{seal.GenerateKey()}}}},
 		selectShard:  func(requestID string) uint32 { return crc32.ChecksumIEEE([]byte(requestID)) >> 8 % uint32(shardCount) },
-		taskDuration: time.Second, seed: seed, downUntil: make([]time.Time, shardCount), submittedRuns: map[string]bool{},
+		taskDuration: time.Second, seed: seed, downUntil: make([]time.Time, shardCount), submittedRuns: map[string]bool{}, committedStarts: map[string]time.Time{},
 	}
 	for shard := range uint32(shardCount) {
 		model.shards = append(model.shards, &modelShard{settings: map[string]*ledgerpb.Setting{}, outcomes: map[uint64]ledgerpb.Refusal{}, taskIndexes: map[string]int{}})
@@ -155,6 +158,7 @@ func (m *clusterModel) runCall(ctx context.Context, shard uint32, name string, a
 
 func (m *clusterModel) ExecuteBatch(ctx context.Context, shard uint32, commands []*ledgerpb.Command) ([]*ledgerpb.Result, error) {
 	result, command := &ledgerpb.Result{}, commands[0]
+	scheduleKey := newRecordStore(shardclient.Client{}).NewDeletion(&scheduleRecord{Key: testKey}).Key
 	return []*ledgerpb.Result{result}, m.runCall(ctx, shard, "write", func(state *modelShard) {
 		var isRecorded bool
 		if result.Refusal, isRecorded = state.outcomes[command.TaskCall.GetId()]; isRecorded {
@@ -174,6 +178,10 @@ func (m *clusterModel) ExecuteBatch(ctx context.Context, shard uint32, commands 
 		for _, write := range writes {
 			if state.settings[write.Key] = (&ledgerpb.Setting{Key: write.Key, Value: write.Value, Revision: state.sequence}); len(write.Value) == 0 {
 				delete(state.settings, write.Key)
+			}
+			record := &serverpb.ScheduleRecord{}
+			if write.Key == scheduleKey && proto.Unmarshal(write.Value, record) == nil && record.PendingRun != nil && len(record.SubmittedTasks) == 0 {
+				m.committedStarts[record.PendingRun.Id] = record.PendingRun.StartedAt.AsTime()
 			}
 		}
 	})
@@ -235,6 +243,18 @@ func (m *clusterModel) findTask(state *modelShard, requestID string) *modelTask 
 	return &state.tasks[index]
 }
 
+// differsByPostponedStart reports whether two specs of one task have the same fields but their deadlines, each of which counts
+// from the committed start of the run, or from over maxStartDelay later.
+func (m *clusterModel) differsByPostponedStart(first, second *umbrav1.TaskSpec) bool {
+	hasValidStart := func(spec *umbrav1.TaskSpec) bool {
+		delay := spec.Deadline.AsTime().Add(-testDeadline).Sub(m.committedStarts[spec.Labels[runLabel]])
+		return delay == 0 || delay > maxStartDelay
+	}
+	postponed := proto.CloneOf(first)
+	postponed.Deadline = second.Deadline
+	return proto.Equal(postponed, second) && hasValidStart(first) && hasValidStart(second)
+}
+
 func (m *clusterModel) submitRequests(ctx context.Context, requests []*umbrav1.SubmitTaskRequest) (results []SubmitResult) {
 	for _, request := range requests {
 		result := SubmitResult{Shard: m.selectShard(request.RequestId)}
@@ -243,7 +263,9 @@ func (m *clusterModel) submitRequests(ctx context.Context, requests []*umbrav1.S
 			case existing != nil && proto.Equal(existing.spec, request.Spec):
 				result.TaskID = existing.id
 			case existing != nil:
-				result.Err, m.conflictingIDs = status.Error(codes.AlreadyExists, "another spec"), append(m.conflictingIDs, request.RequestId)
+				if result.Err = status.Error(codes.AlreadyExists, "another spec"); !m.differsByPostponedStart(existing.spec, request.Spec) {
+					m.conflictingIDs = append(m.conflictingIDs, request.RequestId)
+				}
 			case m.maxLiveTasks > 0 && len(state.listLiveTasks()) >= m.maxLiveTasks:
 				result.Err = status.Error(codes.ResourceExhausted, "live_tasks")
 			default:

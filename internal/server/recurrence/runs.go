@@ -8,6 +8,7 @@ import (
 	"math/big"
 	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -27,6 +28,8 @@ const (
 	submissionSize = 1024
 	maxRecentRuns  = 10
 	maxErrorBytes  = 512
+	// maxStartDelay is for how long a run without a task keeps its start. Within it, every attempt submits the same requests.
+	maxStartDelay = time.Second
 )
 
 // startRun gives record a pending run if one is due: a run that a restore has lost, or else that of the next occurrence, which it may also skip.
@@ -116,6 +119,13 @@ func (s *Schedules) submitPendingRun(ctx context.Context, record *scheduleRecord
 		return nil, err
 	}
 	value, run := record.Value, record.Value.PendingRun
+	if len(value.SubmittedTasks) == 0 {
+		now, err := s.readTime(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer postponeStart(value, now)()
+	}
 	requests, submitted := buildRequests(record.Key, body.Tasks, run), new(big.Int).SetBytes(value.SubmittedTasks)
 	var missingIndexes []int
 	for index := range requests {
@@ -162,7 +172,24 @@ func (s *Schedules) submitPendingRun(ctx context.Context, record *scheduleRecord
 	return writes, nil
 }
 
-// submitBatch is SubmitRequests, but takes a task with another spec for that of its request: a run that is repeated after a restore has a later start.
+// postponeStart moves the start of record's pending run, which has no task yet, to now, so that a wait uses none of its deadlines.
+// The result undoes that unless the run has a task by then, so that a waiting run causes no write.
+func postponeStart(record *serverpb.ScheduleRecord, now time.Time) (undoIfWaiting func()) {
+	run, startedAt, backlogUntil := record.PendingRun, record.PendingRun.StartedAt, record.BacklogUntil
+	if now.Sub(startedAt.AsTime()) > maxStartDelay {
+		run.StartedAt = timestamppb.New(now)
+		if backlogUntil == startedAt.AsTime().UnixMilli() { // The occurrences of the wait belong to the backlog that the run begins.
+			record.BacklogUntil = now.UnixMilli()
+		}
+	}
+	return func() {
+		if record.PendingRun != nil && len(record.SubmittedTasks) == 0 {
+			run.StartedAt, record.BacklogUntil = startedAt, backlogUntil
+		}
+	}
+}
+
+// submitBatch is SubmitRequests, but takes a task with another spec for that of its request: a run that has waited, or is repeated after a restore, has a later start.
 func (s *Schedules) submitBatch(ctx context.Context, requests []*umbrav1.SubmitTaskRequest) []SubmitResult {
 	results := s.SubmitRequests(ctx, requests)
 	conflictsByShard := map[uint32][]int{}

@@ -18,6 +18,8 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/server/tenantstore"
 )
 
+const testDeadline = time.Hour
+
 var testKey = tenantstore.Key{Tenant: "a", Name: "tick"}
 
 // newTestSchedule returns the schedule of testKey, with the tasks x and y.
@@ -25,7 +27,7 @@ func newTestSchedule(interval time.Duration) *umbrav1.Schedule {
 	schedule := &umbrav1.Schedule{Name: testKey.Name, Trigger: &umbrav1.Trigger{Cron: fmt.Sprint("@every ", interval)}}
 	for _, requestID := range []string{"x", "y"} {
 		spec := &umbrav1.TaskSpec{PowerWatts: 1, Duration: durationpb.New(time.Second), Driver: &umbrav1.TaskSpec_Synthetic{Synthetic: &umbrav1.SyntheticJob{}}}
-		schedule.Tasks = append(schedule.Tasks, &umbrav1.ScheduledTask{RequestId: requestID, Spec: spec, Deadline: durationpb.New(time.Hour)})
+		schedule.Tasks = append(schedule.Tasks, &umbrav1.ScheduledTask{RequestId: requestID, Spec: spec, Deadline: durationpb.New(testDeadline)})
 	}
 	return schedule
 }
@@ -275,6 +277,52 @@ func TestRunSubmitsEachGroupInOneBatch(t *testing.T) {
 
 		if taskCount := len(model.shards[0].tasks); partCount != groupCount || taskCount != 2*groupCount {
 			t.Errorf("%d groups were submitted in %d parts with %d tasks, expected one part of two tasks for each", groupCount, partCount, taskCount)
+		}
+	})
+}
+
+func TestRunStartsAtTheEndOfItsWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		schedule := newTestSchedule(time.Minute)
+		schedule.Overlap = umbrav1.OverlapPolicy_OVERLAP_POLICY_SKIP
+		schedules, model := createTestSchedule(t, 2, schedule)
+		model.selectShard, model.downUntil[1] = func(string) uint32 { return 1 }, time.Now().Add(3*time.Minute+10*time.Second)
+		time.Sleep(time.Minute)
+		_ = schedules.AdvanceSchedules(t.Context())
+		sequence := model.shards[0].sequence
+		for ; time.Until(model.downUntil[1]) > 0; time.Sleep(RoundInterval) {
+			_ = schedules.AdvanceSchedules(t.Context())
+		}
+		if writeCount := model.shards[0].sequence - sequence; writeCount > 0 {
+			t.Errorf("the wait has caused %d writes, expected none", writeCount)
+		}
+
+		advanceFor(t, schedules, 10*time.Second)
+
+		runs, tasks := require.Value(schedules.GetSchedule(t.Context(), testKey)).RecentRuns, model.shards[1].tasks
+		if len(tasks) != 6 || !runs[0].StartedAt.AsTime().Equal(tasks[0].submittedAt) {
+			t.Fatalf("runs = %v with %d tasks, expected three runs that start with their first tasks", runs, len(tasks))
+		}
+		for _, task := range tasks {
+			if deadline := task.spec.Deadline.AsTime().Sub(task.submittedAt); deadline != testDeadline {
+				t.Errorf("%s has its deadline %v after its submission, expected %v", task.requestID, deadline, testDeadline)
+			}
+		}
+	})
+}
+
+func TestRunKeepsItsStartOnceItHasATask(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		schedules, model := createTestSchedule(t, 1, newTestSchedule(time.Hour))
+		model.maxLiveTasks = 1
+		time.Sleep(time.Hour)
+		_ = schedules.AdvanceSchedules(t.Context())
+		time.Sleep(time.Minute)
+
+		advanceFor(t, schedules, RoundInterval)
+
+		if tasks := model.shards[0].tasks; len(tasks) != 2 || !tasks[0].spec.Deadline.AsTime().Equal(tasks[1].spec.Deadline.AsTime()) {
+			t.Errorf("tasks = %v, expected two with one deadline", tasks)
 		}
 	})
 }

@@ -27,7 +27,7 @@ const (
 	timeVariable, artifactVariable         = "SCHEDULE_TIME", "SCHEDULE_ARTIFACT"
 )
 
-// buildRequests returns the submissions of run. They depend on nothing else, so every attempt repeats them exactly.
+// buildRequests returns the submissions of run. They depend on nothing else, so every attempt with the same start repeats them exactly.
 func buildRequests(key tenantstore.Key, tasks []*umbrav1.ScheduledTask, run *umbrav1.ScheduleRun) []*umbrav1.SubmitTaskRequest {
 	requests := make([]*umbrav1.SubmitTaskRequest, len(tasks))
 	labels := map[string]string{scheduleLabel: key.Name, runLabel: run.Id}
