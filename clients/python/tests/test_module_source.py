@@ -9,11 +9,13 @@ import runpy
 import sys
 import tempfile
 import unittest
+from contextlib import AbstractContextManager
 from pathlib import Path
 from types import ModuleType
 from unittest import mock
 
 from umbra._module_source import read_module_source
+from umbra._source_recorder import ORIGINAL_GET_CODE
 
 # Each has a 10 that decides the result of a call.
 SOURCES = {
@@ -46,6 +48,10 @@ def record(value, seen={}):
 """
 
 
+def suspend_recording() -> AbstractContextManager[object]:
+    return mock.patch.object(importlib.machinery.SourceFileLoader, "get_code", ORIGINAL_GET_CODE)
+
+
 class ModuleSourceTest(unittest.TestCase):
     def setUp(self) -> None:
         directory = self.enterContext(tempfile.TemporaryDirectory())
@@ -61,7 +67,7 @@ class ModuleSourceTest(unittest.TestCase):
         return importlib.import_module("edited")
 
     def test_edit_after_an_unrecorded_import_is_refused_until_a_reload(self) -> None:
-        with mock.patch.object(sys, "meta_path", [importlib.machinery.PathFinder]):
+        with suspend_recording():
             module = self.import_source(SOURCES["computed value"])
         self.path.write_text(edited := SOURCES["computed value"].replace("10", "99"))
         with self.assertRaisesRegex(RuntimeError, "has changed since it was imported"):
@@ -70,7 +76,7 @@ class ModuleSourceTest(unittest.TestCase):
         self.assertEqual(read_module_source("edited").decode(), edited)
 
     def test_bytecode_shows_that_an_unrecorded_import_is_current(self) -> None:
-        with mock.patch.multiple(sys, meta_path=[importlib.machinery.PathFinder], dont_write_bytecode=False):
+        with suspend_recording(), mock.patch.object(sys, "dont_write_bytecode", False):
             self.import_source(SOURCES["body"])
         self.assertEqual(read_module_source("edited").decode(), SOURCES["body"])
 
@@ -90,7 +96,6 @@ class ModuleSourceTest(unittest.TestCase):
         self.assertEqual(read_module_source("edited").decode(), edited)
 
     def test_file_that_is_loaded_again_without_an_import_has_its_new_text(self) -> None:
-        self.enterContext(mock.patch.object(sys, "dont_write_bytecode", False))
         for source in ("FACTOR = 10", "FACTOR = 999"):
             self.path.write_text(source)
             spec = importlib.util.spec_from_file_location("edited", self.path)
@@ -98,6 +103,23 @@ class ModuleSourceTest(unittest.TestCase):
             sys.modules["edited"] = importlib.util.module_from_spec(spec)
             spec.loader.exec_module(sys.modules["edited"])
             self.assertEqual(read_module_source("edited").decode(), source)
+
+    def test_bytecode_of_another_process_changes_nothing(self) -> None:
+        self.import_source(SOURCES["constant"])
+        self.path.write_text(SOURCES["constant"].replace("10", "999"))
+        py_compile.compile(str(self.path))
+        self.assertEqual(read_module_source("edited").decode(), SOURCES["constant"])
+
+    def test_edited_constant_that_a_loader_has_run_is_refused_until_a_reload(self) -> None:
+        for is_same_loader in True, False:
+            module = self.import_source(SOURCES["constant"])
+            self.path.write_text(edited := SOURCES["constant"].replace("10", "999"))
+            spec = module.__spec__ if is_same_loader else importlib.util.spec_from_file_location("edited", self.path)
+            assert spec and spec.loader
+            spec.loader.exec_module(module)
+            self.assertRaises(RuntimeError, read_module_source, "edited")
+            importlib.reload(module)
+            self.assertEqual(read_module_source("edited").decode(), edited)
 
     def test_script_that_is_run_again_has_its_new_text(self) -> None:
         for factor in (10, 99):
@@ -107,7 +129,7 @@ class ModuleSourceTest(unittest.TestCase):
             )
 
     def test_replacement_with_an_old_time_and_its_own_bytecode_is_refused(self) -> None:
-        with mock.patch.object(sys, "meta_path", [importlib.machinery.PathFinder]):
+        with suspend_recording():
             self.import_source(SOURCES["body"])
         self.path.write_text(SOURCES["body"].replace("10", "99"))
         os.utime(self.path, (1e9, 1e9))

@@ -6,8 +6,9 @@ import unittest
 from collections.abc import Iterator
 from unittest import mock
 
+from umbra import Client
 from umbra._model import Message
-from umbra._transport import Server, Transport, UmbraError, parse_error
+from umbra._transport import Server, Transport, UmbraError, convert_error, parse_error
 
 REFUSAL = UmbraError("unavailable", "recover shard 1")
 
@@ -38,6 +39,17 @@ def run_attempts(results: list[UmbraError | Message], deadline: float = math.inf
 
 
 class RefusalTest(unittest.TestCase):
+    def test_deletion_on_an_earlier_server_names_the_cause(self) -> None:
+        def answer(_method: str, request: Message) -> Message:
+            if "generation" in request:
+                raise convert_error("invalid_argument", 'unmarshal message: unknown field "generation"')
+            return {"artifact": {"name": "scene"}}
+
+        with mock.patch("umbra._client.Transport") as transport_class:
+            transport_class.return_value.call = answer
+            with self.assertRaisesRegex(UmbraError, "earlier release"):
+                Client(["server:1"], "ca.pem", "token").delete_artifact("scene")
+
     def test_connection_error_replaces_only_an_obsolete_refusal(self) -> None:
         unreachable = create_connection_error()
         cases: dict[str, tuple[list[UmbraError | Message], UmbraError]] = {

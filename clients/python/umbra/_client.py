@@ -529,7 +529,7 @@ class Client:
         """Delete an artifact that no unfinished task needs."""
         key = {"tenant": self._tenant, "name": name}
         # With the generation, an attempt that arrives late deletes no later upload.
-        generation = self._transport.call("ArtifactService/GetArtifact", key)["artifact"]["generation"]
+        generation = self._transport.call("ArtifactService/GetArtifact", key)["artifact"].get("generation", 0)
         self._transport.call("ArtifactService/DeleteArtifact", {**key, "generation": generation})
 
     def list_outputs(self, request_id: str, *, checkpoint_state: bool = False) -> dict[str, int]:

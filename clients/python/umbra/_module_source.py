@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Any
 
 from umbra._source_check import has_same_functions
-from umbra._source_recorder import find_imported_source, is_own_file, matches_bytecode
+from umbra._source_recorder import find_imported_source, is_own_file, last_loaded_sources
 
 
 class ModuleCollector(pickle.Pickler):
@@ -41,10 +41,12 @@ def read_module_source(name: str) -> bytes:
     if imported is not None:
         path = Path(str(file_name))
         current = path.read_bytes() if path.exists() else imported
-        if current == imported:
+        # A loader that has since run another text may have done so in this module.
+        is_last_load = last_loaded_sources.get(path.resolve(), imported) == imported
+        if current == imported and is_last_load:
             return imported
         if has_same_functions(module, imported):
-            if not matches_bytecode(module):  # Otherwise a loader has run the new text, perhaps in this module.
+            if is_last_load:
                 return imported
         elif has_same_functions(module, current):  # A notebook may update functions without an import.
             return current

@@ -7,17 +7,19 @@ import sys
 import sysconfig
 import time
 import traceback
-from collections.abc import Sequence
-from importlib.machinery import ModuleSpec, PathFinder
+from importlib.machinery import SourceFileLoader
 from pathlib import Path
-from types import ModuleType
+from types import CodeType, ModuleType
 
 from umbra._source_check import has_same_functions
 
 STANDARD_LIBRARY = Path(sysconfig.get_path("stdlib")).resolve()
 
-# An attribute of the module's spec, which each import and reload replaces, or of a module without one.
+# An attribute of the module's loader or spec, which each import and reload replaces, or of a module without a spec.
 SOURCE_ATTRIBUTE = "__umbra_source__"
+
+# The text of each file at its last load by this process, by resolved path.
+last_loaded_sources: dict[Path, bytes] = {}
 
 
 def is_own_file(name: str, file_name: object) -> bool:
@@ -28,19 +30,28 @@ def is_own_file(name: str, file_name: object) -> bool:
     return path.name != "__init__.py" and path.resolve().parent != STANDARD_LIBRARY
 
 
-class SourceRecorder:
-    """A finder that returns the specs of PathFinder, each with the text that its import is about to read."""
+def record_and_get_code(self: SourceFileLoader, fullname: str) -> CodeType | None:
+    """SourceFileLoader.get_code, which first records the text that it is about to read.
 
-    def find_spec(self, name: str, path: Sequence[str] | None, target: ModuleType | None = None) -> ModuleSpec | None:
-        spec = PathFinder.find_spec(name, path, target)
-        if spec and is_own_file(name, spec.origin):
-            with contextlib.suppress(OSError):  # The import reports it.
-                setattr(spec, SOURCE_ATTRIBUTE, Path(str(spec.origin)).read_bytes())
-        return spec
+    Unlike a finder, it also sees the loads that are no import, such as that of a spec from spec_from_file_location.
+    """
+    if is_own_file(self.name, str(self.path)):
+        with contextlib.suppress(OSError):  # The load reports it.
+            path = Path(self.path).resolve()
+            last_loaded_sources[path] = source = path.read_bytes()
+            vars(self).setdefault(SOURCE_ATTRIBUTE, source)  # A second load may be for another module.
+    return ORIGINAL_GET_CODE(self, fullname)
+
+
+def get_loader_attributes(module: ModuleType) -> dict[str, bytes | None]:
+    loader = getattr(vars(module).get("__spec__"), "loader", None)
+    return vars(loader) if isinstance(loader, SourceFileLoader) else {}
 
 
 def find_imported_source(module: ModuleType) -> bytes | None:
     """Return the text that module was imported from. If that went unrecorded, the file must provably be unchanged."""
+    if (recorded := get_loader_attributes(module).get(SOURCE_ATTRIBUTE)) is not None:
+        return recorded
     attributes = vars(vars(module).get("__spec__") or module)
     if SOURCE_ATTRIBUTE not in attributes:
         path = Path(str(module.__file__))
@@ -91,11 +102,12 @@ def start_recording() -> None:
     """Record the modules that are already imported, and from now on every other."""
     for name, module in list(sys.modules.items()):
         if type(module) is ModuleType and is_own_file(name, vars(module).get("__file__")):
+            get_loader_attributes(module).setdefault(SOURCE_ATTRIBUTE, None)  # Its first load has passed.
             with contextlib.suppress(OSError):  # A call that needs the file reports it.
                 find_imported_source(module)
-    index = sys.meta_path.index(PathFinder) if PathFinder in sys.meta_path else len(sys.meta_path)
-    sys.meta_path.insert(index, SourceRecorder())
+    SourceFileLoader.get_code = record_and_get_code  # type: ignore[assignment, method-assign]
 
 
+ORIGINAL_GET_CODE = SourceFileLoader.get_code
 PROCESS_START_TIME = get_process_start_time()
 start_recording()
