@@ -894,3 +894,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A result was never acknowledged, since its holders had no contact in common with its cell | [bug-holders-lack-common-contact](bug-holders-lack-common-contact.md) |
 | The test of a downgraded server failed now and then | [bug-release-test-races-reconnection](bug-release-test-races-reconnection.md) |
 | Jobs lost saves on overloaded cells (open) | [bug-contention-loses-save](bug-contention-loses-save.md) |
+| A scheduled run spent its deadline waiting | [bug-waiting-run-spends-deadline](bug-waiting-run-spends-deadline.md) |
+| The executor refused modules that were imported after the client | [bug-executor-refuses-later-import](bug-executor-refuses-later-import.md) |
+| The Python client raised KeyError for a deletion on an earlier server | [bug-python-deletion-raises-key-error](bug-python-deletion-raises-key-error.md) |
+| Imports failed after one silent or closed connection | [bug-import-gives-up-early](bug-import-gives-up-early.md) |
+| Imports and exports exited with 1 for a missing object or credential | [bug-import-exit-codes](bug-import-exit-codes.md) |

@@ -58,11 +58,11 @@ func testObjectStorage(t *testing.T) {
 		}
 	}
 
-	expectCommand(t, "artifact import s3://data/tiles", exitFailure, "s3://data/tiles", "end a prefix with a slash")
-	expectCommand(t, "artifact import s3://data/absent/", exitFailure, "no object has this prefix")
-	expectCommand(t, "task outputs copy --output s3://absent", exitFailure, "s3://absent/scene.tif", "bucket does not exist")
+	expectCommand(t, "artifact import s3://data/tiles", exitNotFound, "s3://data/tiles", "end a prefix with a slash")
+	expectCommand(t, "artifact import s3://data/absent/", exitNotFound, "no object has this prefix")
+	expectCommand(t, "task outputs copy --output s3://absent", exitNotFound, "s3://absent/scene.tif", "bucket does not exist")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "wrong")
-	expectCommand(t, "artifact import s3://data/scene.tif", exitFailure, "s3://data/scene.tif", "signature")
+	expectCommand(t, "artifact import s3://data/scene.tif", exitDenied, "s3://data/scene.tif", "signature")
 }
 
 func testRegistryImport(t *testing.T) {
@@ -82,7 +82,7 @@ func testRegistryImport(t *testing.T) {
 	runScript(t, "--image imaging-3.2", `[ "$BUILT_FOR" = `+runtime.GOARCH+` ]`)
 
 	expectCommand(t, "artifact import docker://"+source+" --architecture riscv64", exitFailure, "riscv64")
-	expectCommand(t, "artifact import docker://"+source+"1", exitFailure, "manifest unknown")
+	expectCommand(t, "artifact import docker://"+source+"1", exitNotFound, "manifest unknown")
 
 	pushImage := func(tagSuffix string, image oci.Image) string {
 		require.NoError(t, remote.Write(require.Value(name.ParseReference(source+tagSuffix)), image))

@@ -4,11 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"regexp"
 
+	"github.com/google/go-containerregistry/pkg/v1/remote/transport"
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/kobalt-orbital/umbra/cmd/umbra/internal/objectstore"
 )
 
 const (
@@ -88,6 +92,12 @@ func classifyError(err error) int {
 	if coder, ok := errors.AsType[exitCoder](err); ok {
 		return coder.ExitCode()
 	}
+	switch getStorageStatusCode(err) {
+	case http.StatusNotFound:
+		return exitNotFound
+	case http.StatusUnauthorized, http.StatusForbidden:
+		return exitDenied
+	}
 	code := status.Code(err)
 	if code == codes.Unknown {
 		code = status.FromContextError(err).Code()
@@ -105,6 +115,17 @@ func classifyError(err error) int {
 		return exitInterrupted
 	}
 	return exitFailure
+}
+
+// getStorageStatusCode returns the HTTP status with which an object store or a registry has caused err, or 0.
+func getStorageStatusCode(err error) int {
+	if refusal, ok := errors.AsType[*objectstore.Error](err); ok {
+		return refusal.GetStatusCode()
+	}
+	if refusal, ok := errors.AsType[*transport.Error](err); ok {
+		return refusal.StatusCode
+	}
+	return 0
 }
 
 var statusPrefixPattern = regexp.MustCompile(`rpc error: code = \w+ desc = `)

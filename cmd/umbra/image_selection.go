@@ -47,7 +47,7 @@ func selectImage(ctx context.Context, reference name.Reference, architecture str
 
 // newRegistryTransport returns a transport that continues a download from repository after a stalled or closed connection.
 func newRegistryTransport(ctx context.Context, repository name.Repository) http.RoundTripper {
-	base := httpstream.StallTransport{Base: remote.DefaultTransport}
+	base := httpstream.NewStallTransport(remote.DefaultTransport.(*http.Transport))
 	return httpstream.ResumingTransport{Base: base, Authenticate: func() (http.RoundTripper, error) {
 		authenticator, err := authn.Resolve(ctx, authn.DefaultKeychain, repository)
 		if err != nil {

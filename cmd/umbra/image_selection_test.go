@@ -99,3 +99,18 @@ func TestDownloadOfALayerContinuesAfterClosedConnections(t *testing.T) {
 		}
 	}
 }
+
+func TestRegistryThatRequiresCredentialsSelectsItsExitCode(t *testing.T) {
+	t.Setenv("DOCKER_CONFIG", t.TempDir())
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("WWW-Authenticate", `Basic realm="registry"`)
+		writer.WriteHeader(http.StatusUnauthorized)
+	}))
+	defer server.Close()
+
+	_, err := selectImage(t.Context(), require.Value(name.ParseReference(fmt.Sprint(server.Listener.Addr(), "/imaging:1"))), "")
+
+	if exitCode := classifyError(err); exitCode != exitDenied {
+		t.Errorf("exit code = %d for %v, expected %d", exitCode, err, exitDenied)
+	}
+}

@@ -6,9 +6,6 @@ import (
 	"io"
 	"net/http"
 	"strings"
-	"time"
-
-	"github.com/kobalt-orbital/umbra/internal/base/wait"
 )
 
 // SkipToOffset discards the part of body that precedes offset, in content of sizeBytes. A server or a proxy may ignore a range, and send the whole content.
@@ -28,13 +25,7 @@ func SkipToOffset(body io.Reader, contentRange string, contentLength, offset, si
 	return err
 }
 
-// maxIdleResumptions is how many requests in a row may add no byte to a body. The delay before each grows by resumptionDelay.
-const (
-	maxIdleResumptions = 3
-	resumptionDelay    = 500 * time.Millisecond
-)
-
-// ResumingTransport continues the body of a GET whose connection fails, with a request for the rest.
+// ResumingTransport repeats a request without a body that stalls. It continues the body of a GET whose connection fails, with a request for the rest.
 type ResumingTransport struct {
 	Base http.RoundTripper
 	// Authenticate returns the transport for that request, which has no Authorization of its own: the first may have expired.
@@ -42,8 +33,11 @@ type ResumingTransport struct {
 }
 
 // RoundTrip implements http.RoundTripper.
-func (t ResumingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	response, err := t.Base.RoundTrip(request)
+func (t ResumingTransport) RoundTrip(request *http.Request) (response *http.Response, err error) {
+	err = Retry(request.Context(), func(err error) bool { return request.Body == nil && isStalled(err) }, func() (err error) {
+		response, err = t.Base.RoundTrip(request) //nolint:bodyclose // The caller closes it.
+		return err
+	})
 	if err == nil && request.Method == http.MethodGet && response.StatusCode == http.StatusOK && !response.Uncompressed {
 		response.Body = &resumingBody{ReadCloser: response.Body, transport: t, request: request, etag: response.Header.Get("ETag"), sizeBytes: response.ContentLength}
 	}
@@ -58,25 +52,28 @@ type resumingBody struct {
 	offset, sizeBytes int64
 }
 
-func (b *resumingBody) Read(buffer []byte) (int, error) {
-	count, err := b.ReadCloser.Read(buffer)
-	for attempt := range maxIdleResumptions {
-		if count > 0 || err == nil || errors.Is(err, io.EOF) || !wait.Sleep(b.request.Context(), time.Duration(attempt)*resumptionDelay) {
-			break
+func (b *resumingBody) Read(buffer []byte) (count int, _ error) {
+	var readErr error
+	err := Retry(b.request.Context(), func(error) bool { return true }, func() error {
+		if readErr != nil {
+			if err := b.requestRest(); errors.Is(err, io.EOF) {
+				return io.ErrUnexpectedEOF
+			} else if err != nil {
+				return err
+			}
 		}
-		if err = b.requestRest(); err == nil {
-			count, err = b.ReadCloser.Read(buffer)
-		} else if errors.Is(err, io.EOF) {
-			err = io.ErrUnexpectedEOF
+		if count, readErr = b.ReadCloser.Read(buffer); count > 0 || errors.Is(readErr, io.EOF) {
+			return nil // The next read gets any other error again.
 		}
-	}
+		return readErr
+	})
 	switch b.offset += int64(count); {
-	case err == nil || errors.Is(err, io.EOF):
-		return count, err
-	case count > 0: // The next read gets the error again.
-		return count, nil
+	case err != nil:
+		return 0, fmt.Errorf("read from %s after %d bytes: %w", b.request.URL.Host, b.offset, err)
+	case errors.Is(readErr, io.EOF):
+		return count, io.EOF
 	}
-	return 0, fmt.Errorf("read from %s after %d bytes: %w", b.request.URL.Host, b.offset, err)
+	return count, nil
 }
 
 // requestRest replaces the body by one that continues at its offset.

@@ -16,7 +16,19 @@ import (
 const StallTimeout = time.Minute
 
 // StallTransport fails a request, or a read of its response, after StallTimeout. The time in which the caller produces or consumes a body does not count.
-type StallTransport struct{ Base http.RoundTripper }
+type StallTransport struct{ base http.RoundTripper }
+
+// NewStallTransport returns a StallTransport on a copy of base that uses only HTTP/1, which closes the connection of a failed request.
+// HTTP/2 would send the next request on the same stalled connection.
+func NewStallTransport(base *http.Transport) StallTransport {
+	base = base.Clone()
+	base.Protocols = &http.Protocols{}
+	base.Protocols.SetHTTP1(true)
+	if base.TLSClientConfig != nil {
+		base.TLSClientConfig.NextProtos = nil
+	}
+	return StallTransport{base}
+}
 
 // RoundTrip implements http.RoundTripper.
 func (t StallTransport) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -25,7 +37,7 @@ func (t StallTransport) RoundTrip(request *http.Request) (*http.Response, error)
 	if request.Body != nil && request.Body != http.NoBody {
 		request.Body = requestBody{request.Body, watchdog}
 	}
-	response, err := t.Base.RoundTrip(request)
+	response, err := t.base.RoundTrip(request)
 	if err != nil {
 		defer cancel()
 		return nil, describeStall(ctx, err)
@@ -64,7 +76,10 @@ func (b responseBody) Read(buffer []byte) (int, error) {
 	b.watchdog.RecordProgress()
 	defer b.watchdog.Suspend()
 	count, err := b.body.Read(buffer)
-	return count, describeStall(b.ctx, err)
+	if err != nil && !errors.Is(err, io.EOF) {
+		err = bodyError{describeStall(b.ctx, err)}
+	}
+	return count, err
 }
 
 func (b responseBody) Close() error {

@@ -1,17 +1,21 @@
 package httpstream
 
 import (
+	"bufio"
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/kobalt-orbital/umbra/internal/base/progress"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
 
 // sendRequest sends body to a server that runs serve, and reads the response with a pause that exceeds StallTimeout.
@@ -63,4 +67,46 @@ func TestOnlyASilentServerTimesOut(t *testing.T) {
 			t.Errorf("stalled request: error = %v, expected a timeout", err)
 		}
 	})
+}
+
+func TestNoRequestSharesAConnection(t *testing.T) {
+	server := httptest.NewUnstartedServer(http.NotFoundHandler())
+	server.EnableHTTP2, server.TLS = true, &tls.Config{NextProtos: []string{"h2", "http/1.1"}}
+	server.StartTLS()
+	defer server.Close()
+
+	response, err := (&http.Client{Transport: NewStallTransport(server.Client().Transport.(*http.Transport))}).Get(server.URL)
+
+	require.NoError(t, err)
+	defer response.Body.Close()
+	if response.ProtoMajor != 1 {
+		t.Errorf("protocol = %s, expected HTTP/1", response.Proto)
+	}
+}
+
+func TestRequestThatStallsBeforeItsResponseIsRepeated(t *testing.T) {
+	for _, stallCount := range []int{maxIdleRetries, maxIdleRetries + 1} {
+		synctest.Test(t, func(t *testing.T) {
+			dialCount := 0
+			base := NewStallTransport(&http.Transport{DisableKeepAlives: true, DialContext: func(context.Context, string, string) (net.Conn, error) {
+				connection, server := net.Pipe()
+				if dialCount++; dialCount > stallCount {
+					go func() {
+						_, _ = http.ReadRequest(bufio.NewReader(server))
+						_, _ = io.WriteString(server, "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
+					}()
+				}
+				return connection, nil
+			}})
+
+			response, err := (&http.Client{Transport: ResumingTransport{Base: base}}).Get("http://registry.invalid")
+
+			if err == nil {
+				response.Body.Close()
+			}
+			if isExpected := stallCount > maxIdleRetries; (err != nil) != isExpected {
+				t.Errorf("error after %d stalled connections = %v, expected one: %t", stallCount, err, isExpected)
+			}
+		})
+	}
 }

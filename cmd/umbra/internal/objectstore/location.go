@@ -3,7 +3,10 @@ package objectstore
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
+	"net/http"
 	"net/url"
 	"os"
 	"strings"
@@ -45,7 +48,7 @@ func Open(rawURL string) (Location, error) {
 		return Location{}, err
 	}
 	client, err := minio.New(endpoint.Host, &minio.Options{
-		Transport: httpstream.StallTransport{Base: transport},
+		Transport: httpstream.NewStallTransport(transport),
 		Creds:     credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}),
 		Secure:    endpoint.Scheme == "https",
 		Region:    cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
@@ -67,10 +70,28 @@ func (l Location) Join(name string) Location {
 	return l
 }
 
+// Error is a failure at a location.
+type Error struct {
+	location Location
+	cause    error
+}
+
+func (e *Error) Error() string { return fmt.Sprintf("%s: %v", e.location, e.cause) }
+func (e *Error) Unwrap() error { return e.cause }
+
+// GetStatusCode returns the HTTP status of the failure, or 0 if the store has not refused a request.
+func (e *Error) GetStatusCode() int {
+	if errors.Is(e.cause, fs.ErrNotExist) {
+		return http.StatusNotFound
+	}
+	response, _ := errors.AsType[minio.ErrorResponse](e.cause)
+	return response.StatusCode
+}
+
 // wrapError adds the location to err, which may be nil.
 func (l Location) wrapError(err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("%s: %w", l, err)
+	return &Error{l, err}
 }

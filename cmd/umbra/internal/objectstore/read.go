@@ -46,25 +46,35 @@ func (l Location) OpenObject(ctx context.Context) (*Object, error) {
 func (o *Object) ReadAt(buffer []byte, offset int64) (count int, err error) {
 	expectedCount := int(max(0, min(int64(len(buffer)), o.SizeBytes-offset)))
 	for count < expectedCount {
-		isNewResponse := o.body == nil || o.offset != offset+int64(count)
-		if isNewResponse {
-			if err := o.requestFrom(offset + int64(count)); err != nil {
-				return count, o.location.wrapError(err)
-			}
-		}
-		readCount, err := io.ReadFull(o.body, buffer[count:expectedCount])
-		count, o.offset = count+readCount, o.offset+int64(readCount)
-		if err != nil {
-			o.Close()
-			if isNewResponse && readCount == 0 {
-				return count, o.location.wrapError(err)
-			}
+		if err := httpstream.Retry(o.ctx, httpstream.IsInterrupted, func() error {
+			readCount, err := o.readFrom(buffer[count:expectedCount], offset+int64(count))
+			count += readCount
+			return err
+		}); err != nil {
+			return count, o.location.wrapError(err)
 		}
 	}
 	if count < len(buffer) {
 		return count, io.EOF
 	}
 	return count, nil
+}
+
+// readFrom reads at least one byte at offset, or fails.
+func (o *Object) readFrom(buffer []byte, offset int64) (int, error) {
+	if o.body == nil || o.offset != offset {
+		if err := o.requestFrom(offset); err != nil {
+			return 0, err
+		}
+	}
+	count, err := io.ReadFull(o.body, buffer)
+	if o.offset += int64(count); err != nil {
+		o.Close()
+	}
+	if count > 0 {
+		return count, nil
+	}
+	return 0, err
 }
 
 func (o *Object) requestFrom(offset int64) (err error) {
@@ -110,15 +120,30 @@ func (l Location) WriteArchive(ctx context.Context, writer io.Writer) error {
 	return errors.Join(ctx.Err(), archive.Close())
 }
 
+// listObjects returns every object below l. An interrupted listing begins again, since the library exposes no page token.
+func (l Location) listObjects(ctx context.Context) (objects []minio.ObjectInfo, err error) {
+	err = httpstream.Retry(ctx, httpstream.IsInterrupted, func() error {
+		objects = nil
+		for info := range l.client.ListObjectsIter(ctx, l.Bucket, minio.ListObjectsOptions{Prefix: l.Key, Recursive: true}) {
+			if info.Err != nil {
+				return info.Err
+			}
+			objects = append(objects, info)
+		}
+		return nil
+	})
+	return objects, err
+}
+
 // listFiles returns the objects below l, and fails unless a file system can hold them. It omits an empty object
 // whose key is that of a directory without the slash, since some clients mark a directory so.
 func (l Location) listFiles(ctx context.Context) ([]minio.ObjectInfo, error) {
-	var objects []minio.ObjectInfo
-	isDirectory := map[string]bool{}
-	for info := range l.client.ListObjectsIter(ctx, l.Bucket, minio.ListObjectsOptions{Prefix: l.Key, Recursive: true}) {
-		if info.Err != nil {
-			return nil, l.wrapError(info.Err)
-		}
+	listing, err := l.listObjects(ctx)
+	if err != nil {
+		return nil, l.wrapError(err)
+	}
+	objects, isDirectory := listing[:0], map[string]bool{}
+	for _, info := range listing {
 		name := strings.TrimPrefix(info.Key, l.Key)
 		if name == "" {
 			continue

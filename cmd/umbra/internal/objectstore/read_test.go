@@ -98,3 +98,32 @@ func TestArchiveHasOnlyPathsThatACellCanCreate(t *testing.T) {
 		}
 	}
 }
+
+func TestArchiveSurvivesConnectionsThatCloseAfterTheHeaders(t *testing.T) {
+	const listing = "<ListBucketResult><Contents><Key>day/scene</Key><Size>7</Size><ETag>1</ETag></Contents></ListBucketResult>"
+	var requestCount atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		content := listing
+		if strings.HasSuffix(request.URL.Path, "scene") {
+			content = "content"
+		}
+		writer.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+		writer.Header().Set("Content-Length", fmt.Sprint(len(content)))
+		if requestCount.Add(1)%2 == 0 {
+			fmt.Fprint(writer, content)
+		}
+	}))
+	defer server.Close()
+	t.Setenv("AWS_ENDPOINT_URL_S3", server.URL)
+	t.Setenv("AWS_REGION", "local")
+	t.Setenv("AWS_ACCESS_KEY_ID", "tester")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "tester-secret")
+	var archive bytes.Buffer
+
+	require.NoError(t, require.Value(Open("s3://data/day/")).WriteArchive(t.Context(), &archive))
+
+	reader := tar.NewReader(&archive)
+	if header, content := require.Value(reader.Next()), string(require.Value(io.ReadAll(reader))); header.Name != "scene" || content != "content" || requestCount.Load() != 4 {
+		t.Errorf("%q has %q after %d requests, expected the object after 4", header.Name, content, requestCount.Load())
+	}
+}
