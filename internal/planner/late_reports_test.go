@@ -191,6 +191,22 @@ func TestPointIsKeptWhileItsTaskWaitsForLaterWork(t *testing.T) {
 	g.expectResumePoint(1)
 }
 
+func TestPartnerDeliversTheResultOfAJobWhoseCellHasMissedItsFence(t *testing.T) {
+	g := newGapTest(t, 2, func(spec *pb.Spec) { spec.Platforms = []string{"p0"} })
+	g.execute(&pb.Command{Kind: &pb.Command_CordonCell{CordonCell: g.getPartner()}}, pb.Refusal_REFUSAL_NONE)
+	g.quarantineHolder("p0-c0")
+	g.advance(15 * second)
+	if task := g.getTask(); ledger.GetFencedInstance(task) == nil {
+		t.Fatalf("task = %v, expected a fence before the gap", task)
+	}
+	g.enterGap()
+	g.endGap()
+
+	g.returnCell(g.getPartner(), &pb.ContactReport{Ended: []*pb.Instance{{TaskId: g.dispatched.Id, Epoch: 3}}})
+
+	g.expectCollectingFrom(g.getPartner())
+}
+
 func TestPartnerKeepsItsResultWhileAFencedCellDeliversTheSame(t *testing.T) {
 	g := newGapTest(t, 2)
 	g.enterGap()

@@ -97,7 +97,8 @@ func (m *Monitor) awaitOfferedResult(now int64, task *ledgerpb.Task) {
 }
 
 // describeFence returns the record for the epoch that follows the one in the ledger, or nil. task is a new record.
-// That of a dispatch names its partner, unless the job's cell has reported that it has not handed the job off, and has no result to offer.
+// That of a dispatch names its partner, since the job's cell may miss the fence. It omits a silent
+// partner if that cell has reported that it has not handed the job off, and has no result to offer.
 func (m *Monitor) describeFence(now int64, task *ledgerpb.Task) *ledgerpb.FencedInstance {
 	old := m.state.Task(task.Id)
 	fenced := lifecycle.DescribeFence(now, old)
@@ -107,7 +108,8 @@ func (m *Monitor) describeFence(now int64, task *ledgerpb.Task) *ledgerpb.Fenced
 	if !ledger.IsStarted(old) || ledger.IsCollecting(old) {
 		return fenced
 	}
-	if m.state.Cell(fenced.Partner) == nil || lifecycle.IsConnected(m.state, old.Cell) && m.HasReported(now, old.Cell) && !ledger.HasJobExited(old) && old.Dispatch.GetResultHolder() == "" {
+	isOnOwnCell := lifecycle.IsConnected(m.state, old.Cell) && m.HasReported(now, old.Cell) && !ledger.HasJobExited(old) && old.Dispatch.GetResultHolder() == ""
+	if m.state.Cell(fenced.Partner) == nil || isOnOwnCell && !m.HasReported(now, fenced.Partner) {
 		fenced.Partner, fenced.PartnerEpoch = "", 0
 	}
 	for _, name := range ledger.ListFencedCells(fenced) {
