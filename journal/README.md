@@ -848,6 +848,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | In process mode a job could open only half of its files | [bug-engine-halves-descriptors](bug-engine-halves-descriptors.md) |
 | Leads and open issues of cells | [leads-cells](leads-cells.md) |
 | A cell returned with work that its task had given up | [bug-returned-work-is-discarded](bug-returned-work-is-discarded.md) |
+| A result was acknowledged an orbit late | [bug-result-waits-an-orbit](bug-result-waits-an-orbit.md) |
 | Sweeps after the fixes of gaps | [sweeps-of-gaps](sweeps-of-gaps.md) |
 | An ingested file never left a platform whose crosslink had failed | [bug-ingest-waits-for-crosslink](bug-ingest-waits-for-crosslink.md) |
 | Cells idled through a gap while the tiles of a pipeline waited | [bug-pipeline-leaves-gap-idle](bug-pipeline-leaves-gap-idle.md) |

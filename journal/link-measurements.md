@@ -63,7 +63,7 @@ At 10% contact, the time from the first contact after an exit to its acknowledge
 Each of these 85 jobs started and exited within one contact. No other platform is then in contact, so the remote holder has no record of the object yet, and refuses the copy. When it has one, the source is in its gap, and cannot report.
 The task still counts by its exit time. Letting the holder report the copy would shorten the delay to the next contact of another platform, and is not built.
 It needs the ledger to keep the refused exit, and to count receipts that are up to an orbit old, from disks that may have been lost since. P3 allows neither, so all three copies would have to be on platforms in contact.
-A holder cannot take the copy earlier, since [it deletes what its schedule omits](link-plans.md#holders). Neither design was tried, and the issue stays open as `result-waits-an-orbit`.
+A holder cannot take the copy earlier, since [it deletes what its schedule omits](link-plans.md#holders). The second design [was built later](bug-result-waits-an-orbit.md).
 
 ## Evacuation
 

@@ -31,7 +31,7 @@ At 10% no two platforms are ever in contact at once, and only a connected cell c
 The time from the first contact after an exit to its acknowledgement showed it: the 90th percentile was 126 s, a whole orbit. A slow copy also retired every holder that was out of contact, although its crosslink worked.
 
 A job now gets a holder on the silent platform whose contact is next, and keeps it unless a connected cell can replace it. In a run of 260 s the 90th percentile was 1.4 s. The 99th was still 110 s, for [a cause that was found later](link-measurements.md#results-that-are-acknowledged-an-orbit-late).
-Letting a holder accept data without a record was rejected: an agent deletes what its schedule omits.
+Letting a holder accept data without a record was rejected: an agent deletes what its schedule omits. The source [now sends the record](bug-result-waits-an-orbit.md).
 
 ## Estimates
 

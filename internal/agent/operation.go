@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
 	"github.com/kobalt-orbital/umbra/internal/agent/inputs"
@@ -160,6 +162,7 @@ func (c *cell) replicateVersion(ctx context.Context, operation *core.Operation) 
 		priority = peer.ComputePriority(operation.Purpose, uint64(operation.Task.Spec.Deadline))
 	}
 	options := checkpoint.PushOptions{IsRecoveryPoint: operation.IsPoint, MinimizesBytes: operation.MinimizesBytes}
+	options.Capability, _ = proto.Marshal(operation.Object) // The record was decoded, so it is valid.
 	receipts, err := c.transport.ReplicateWithOptions(ctx, checkpoint.ObjectID(operation.ID), getVersion(operation.Content), chain, priority, options)
 	var result core.Result
 	for _, receipt := range receipts {

@@ -9,11 +9,13 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/agent/peer"
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/checkpoint"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
 const (
@@ -92,6 +94,9 @@ func (c *cell) authorizeTransfer(ctx context.Context, access checkpoint.Access) 
 	var byteCount int64
 	var lacksLease, isAllowed bool
 	_ = c.waitUntil(ctx, func() bool { // After an error, isAllowed is false.
+		if access.Write && len(access.Capability) > 0 && c.core.IsOutOfContact(c.agent.getTime()) {
+			c.applyPeerRecord(access)
+		}
 		byteCount = c.core.GetDataBytes(id)
 		if !access.Write {
 			isAllowed = c.core.MayRead(id, peerCell) || c.core.HasResult(id, access.Capability)
@@ -114,6 +119,13 @@ func (c *cell) authorizeTransfer(ctx context.Context, access checkpoint.Access) 
 		c.endTransfer(access, err)
 		endWork()
 	}}, nil
+}
+
+// applyPeerRecord passes the record in a push to the core, unless it is malformed or of another object. The caller holds the mutex.
+func (c *cell) applyPeerRecord(access checkpoint.Access) {
+	if record := (&ledgerpb.Object{}); proto.Unmarshal(access.Capability, record) == nil && record.Id == uint64(access.Object) {
+		c.core.ApplyPeerRecord(c.agent.getTime(), record)
+	}
 }
 
 // recordReceived runs before the receipt is sent. A move's target holds back that

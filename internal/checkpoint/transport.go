@@ -31,7 +31,7 @@ type Access struct {
 	Object  ObjectID
 	Version Version
 	Write   bool
-	// Capability is set if the peer reads a result tree, and claims that this is its digest.
+	// Capability is PushOptions.Capability in a write. In a read, it is set if the peer claims that this is the digest of the result tree.
 	Capability []byte
 }
 
@@ -168,6 +168,8 @@ type PushOptions struct {
 	IsRecoveryPoint bool
 	// MinimizesBytes selects the strongest encoding, even if the link then waits for the CPU.
 	MinimizesBytes bool
+	// Capability is passed to each peer's TransportConfig.Authorize.
+	Capability []byte
 }
 
 func (t *Transport) newTransfer(id ObjectID, version Version, priority Priority) transfer {
@@ -178,7 +180,7 @@ func (t transfer) newHello(operation pb.Operation) *pb.Hello {
 	return &pb.Hello{
 		ProtocolVersion: protocolVersion, Operation: operation, Object: uint64(t.id),
 		Epoch: t.version.Epoch, Sequence: t.version.Sequence, Priority: int64(t.rank.priority),
-		IsRecoveryPoint: t.options.IsRecoveryPoint, MinimizesBytes: t.options.MinimizesBytes,
+		IsRecoveryPoint: t.options.IsRecoveryPoint, MinimizesBytes: t.options.MinimizesBytes, Capability: t.options.Capability,
 	}
 }
 
@@ -269,7 +271,7 @@ func (t *Transport) Accept(ctx context.Context, peerName string, conn net.Conn) 
 
 func (t *Transport) serveStream(s *stream, hello *pb.Hello) error {
 	accepted := t.newTransfer(ObjectID(hello.Object), Version{hello.Epoch, hello.Sequence}, Priority(hello.Priority))
-	accepted.options = PushOptions{IsRecoveryPoint: hello.IsRecoveryPoint, MinimizesBytes: hello.MinimizesBytes}
+	accepted.options = PushOptions{IsRecoveryPoint: hello.IsRecoveryPoint, MinimizesBytes: hello.MinimizesBytes, Capability: hello.Capability}
 	switch {
 	case hello.ProtocolVersion != protocolVersion:
 		return s.refuse(fmt.Errorf("protocol_version=%d, expected %d", hello.ProtocolVersion, protocolVersion))
@@ -332,6 +334,7 @@ func (t transfer) acceptFetch(s *stream) error {
 }
 
 func (t transfer) acceptPush(s *stream, chain []Peer) error {
+	s.capability = t.options.Capability
 	replicaToken, err := t.authorize(s, true)
 	if err != nil {
 		return s.refuse(err)

@@ -55,6 +55,24 @@ func TestChainSendsEachChangedByteOnce(t *testing.T) {
 	requireRestores(t, fetcher.store, snapshot.Version, source)
 }
 
+func TestEveryHopAuthorizesAPushWithItsCapability(t *testing.T) {
+	requireCapability := func(config *TransportConfig) {
+		config.Authorize = func(_ context.Context, access Access) (Permit, error) {
+			if string(access.Capability) != "record" {
+				return Permit{}, ErrUnauthorized
+			}
+			return Permit{}, nil
+		}
+	}
+	origin, first, second := startCell(t, "origin", nil), startCell(t, "first", nil, requireCapability), startCell(t, "second", nil, requireCapability)
+	version := captureState(t, origin.store, createSource(t, 1<<10), 1).Version
+
+	receipts, err := origin.ReplicateWithOptions(t.Context(), testObject, version, []Peer{first.peer, second.peer}, 0, PushOptions{Capability: []byte("record")})
+
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(receipts[0].Err, receipts[1].Err))
+}
+
 func TestRefusedFetchDoesNotWaitForTheStallTimeout(t *testing.T) {
 	configure := func(config *TransportConfig) {
 		config.StallTimeout = time.Hour

@@ -3,8 +3,6 @@ package planner_test
 import (
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 	"testing"
 
 	"github.com/kobalt-orbital/umbra/internal/base/require"
@@ -448,29 +446,6 @@ func TestNeighborDeliversTheLateResultOfADegradedCellThatDies(t *testing.T) {
 	if d.expectCollecting(id); d.state.Task(id).Cell != "p0-c1" {
 		t.Errorf("task = %v, expected it to collect from p0-c1", d.state.Task(id))
 	}
-}
-
-func TestResultCommitsWhenItsRemoteHolderReportsItDuringTheGapOfItsCell(t *testing.T) {
-	g := newGapTest(t, 2)
-	report := g.newSuccessReport(g.dispatched.Id, g.dispatched.Epoch)
-	exit := report.GetExit()
-	receipts := exit.Receipts
-	exit.Receipts = slices.DeleteFunc(slices.Clone(receipts), func(receipt *pb.Receipt) bool { return !strings.HasPrefix(receipt.Cell, "p0") })
-	g.report(report, pb.Refusal_REFUSAL_INSUFFICIENT_COPIES)
-	g.enterGap()
-
-	for _, receipt := range receipts {
-		if !strings.HasPrefix(receipt.Cell, "p0") {
-			copied := &pb.CopyReport{ObjectId: g.dispatched.Id, Grant: receipt.Grant, Epoch: exit.Result.Content.Epoch, Sequence: exit.Result.Content.Sequence, Verified: true}
-			g.planner.Execute(g.now, &pb.Command{Kind: &pb.Command_Report{Report: &pb.Report{Cell: receipt.Cell, Kind: &pb.Report_Copy{Copy: copied}}}})
-		}
-	}
-
-	var violation error
-	if task := g.getTask(); task != nil {
-		violation = fmt.Errorf("task has status=%v, expected its success before the next contact of p0", task.Status)
-	}
-	require.ExpectedFailure(t, "result-waits-an-orbit", violation)
 }
 
 func TestRejectionAwaitsTheResultOfAClaimThatHasWaitedForThePartner(t *testing.T) {

@@ -44,6 +44,26 @@ func (c *Cell) GetDataBytes(objectID uint64) int64 {
 	return c.findObject(objectID).getRecord().GetReservedBytes()
 }
 
+// ApplyPeerRecord takes the Operation.Object of a peer's push, which may be nil, in place of the schedule update that cannot arrive
+// out of contact. A grant is a sequence of the ledger, so record is newer than the cell's own if it has a higher one.
+// The next full schedule replaces it, and deletes nothing before the answer to the ContactReport, which follows every later update.
+func (c *Cell) ApplyPeerRecord(now int64, record *ledgerpb.Object) {
+	if !c.IsOutOfContact(now) || c.isReconciling() || ledger.FindReplica(record, c.config.Name) == nil || c.findJob(record.Id) != nil {
+		return
+	}
+	if findLastGrant(record) > max(c.sequence, findLastGrant(c.findObject(record.Id).getRecord())) {
+		c.setObjectRecord(c.getObject(record.Id), record)
+	}
+}
+
+// findLastGrant returns the highest grant of the replicas of record, which may be nil.
+func findLastGrant(record *ledgerpb.Object) (grant uint64) {
+	for _, replica := range record.GetReplicas() {
+		grant = max(grant, replica.Grant)
+	}
+	return grant
+}
+
 // BeginPush admits a push of an object from peerCell, and returns the replica token for
 // its receipt. The token is 0 if the schedule does not designate both cells, or
 // not yet. Otherwise nothing of the object is deleted until EndPush, except

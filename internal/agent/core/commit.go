@@ -291,10 +291,14 @@ func (c *Cell) startReplication(j *job) {
 	pending.replicas, pending.replicationStartedAt = record.Replicas, c.now
 	j.scheduleProbe(c.now)
 	c.limitHandoff(j)
-	c.startJobOperation(j, &Operation{
+	operation := &Operation{
 		Kind: OperationReplicate, Content: pending.content, Purpose: pending.purpose, Cells: chain,
 		IsPoint: pending.level != levelAcknowledged, MinimizesBytes: pending.purpose == PurposePeriodic && j.takesPoints(),
-	})
+	}
+	if pending.purpose == PurposeResult {
+		operation.Object = record
+	}
+	c.startJobOperation(j, operation)
 }
 
 // scheduleProbe sets the commit's probeAt. The interval is short if a job or a result waits

@@ -32,3 +32,49 @@ func TestResultWithAGroundReplicaReachesItsPartnerOutOfContact(t *testing.T) {
 		t.Errorf("exit = %v, expected three receipts", exit)
 	}
 }
+
+func TestHolderOutOfContactTakesTheNewerRecordOfAPush(t *testing.T) {
+	for name, test := range map[string]struct {
+		isInContact   bool
+		grant         uint64
+		expectedToken uint64
+	}{
+		"newer than the schedule": {grant: 50, expectedToken: 50},
+		"older than the schedule": {grant: 1},
+		"in contact":              {isInContact: true, grant: 50},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, record := newHarness(t), newObject(7, nil)
+			for _, replica := range record.Replicas {
+				replica.Grant = test.grant
+			}
+			if !test.isInContact {
+				h.disconnect()
+			}
+			h.elapse(5 * second)
+
+			h.cell.ApplyPeerRecord(h.now, record)
+
+			if token := h.cell.BeginPush(record.Id, "a"); token != test.expectedToken {
+				t.Errorf("BeginPush() = %d, expected %d", token, test.expectedToken)
+			}
+		})
+	}
+}
+
+func TestCopyWithThePeersRecordOutlastsAnEarlierFullSchedule(t *testing.T) {
+	h, record := newHarness(t), newObject(7, nil)
+	record.Replicas[0].Grant = 50
+	h.disconnect()
+	h.elapse(5 * second)
+	h.cell.ApplyPeerRecord(h.now, record)
+	h.cell.BeginPush(record.Id, "a")
+	h.cell.EndPush(record.Id)
+
+	h.register()
+	h.put(record)
+	h.cell.ApplyResult(h.now, h.lastNumber)
+	h.elapse(second)
+
+	h.expectNoOperation(core.OperationDelete)
+}

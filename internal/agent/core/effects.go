@@ -103,6 +103,8 @@ type Operation struct {
 	Content *ledgerpb.Content
 	Purpose Purpose
 	Cells   []string
+	// Object is the object's record in the replication of a result, for Cell.ApplyPeerRecord on each of Cells.
+	Object *ledgerpb.Object
 	// DataBytes bounds the data that the operation reads or writes, as far as the schedule knows.
 	DataBytes int64
 	// WorkDone is the job's total work at a capture, in microjoules.

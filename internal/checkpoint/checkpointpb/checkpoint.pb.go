@@ -616,7 +616,7 @@ type Hello struct {
 	Chain []*Peer `protobuf:"bytes,7,rep,name=chain,proto3" json:"chain,omitempty"`
 	// For a join: the token that the receiver issued.
 	JoinToken string `protobuf:"bytes,8,opt,name=join_token,json=joinToken,proto3" json:"join_token,omitempty"`
-	// For a reader that is no replica: a secret that a server has told it.
+	// For a reader that is no replica: a secret that a server has told it. For a push: what its first sender passes to every hop.
 	Capability []byte `protobuf:"bytes,20,opt,name=capability,proto3" json:"capability,omitempty"`
 	// For a check: the manifest of a process image.
 	ImageRequirements []byte `protobuf:"bytes,30,opt,name=image_requirements,json=imageRequirements,proto3" json:"image_requirements,omitempty"`

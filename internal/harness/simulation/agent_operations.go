@@ -339,7 +339,10 @@ func (a *agent) replicate(operation *core.Operation) {
 		duration := max(linkDuration, crosslinkDuration) + a.fleet.DrawDuration(0, a.fleet.operationLatency)
 		chainDuration = max(chainDuration, duration)
 		if peer := a.findReachableAgent(name); peer != nil {
-			peer.Run(func() { peer.receivePush(a, operation.ID, *version, duration, result) })
+			peer.Run(func() {
+				peer.core.ApplyPeerRecord(peer.getTime(), operation.Object)
+				peer.receivePush(a, operation.ID, *version, duration, result)
+			})
 		}
 	}
 	isStalled := func() bool {
