@@ -47,15 +47,8 @@ func (a *allowance) getMaxSuspendedPower() int64 {
 type programGrant struct {
 	instance         driver.Metered
 	power, lentPower int64
-	// saveCount counts the operations that may borrow, and captureCount those of them that are captures.
-	saveCount, captureCount int
-}
-
-// countSave adds sign to the counts of the grant's saves.
-func (g *programGrant) countSave(isCapture bool, sign int) {
-	if g.saveCount += sign; isCapture {
-		g.captureCount += sign
-	}
+	// saveCount counts the operations that may borrow.
+	saveCount int
 }
 
 // getReservedOverhead returns what the cell reserves for the agent besides the safety share.
@@ -130,10 +123,10 @@ func (c *cell) acquirePower(ctx context.Context, operation *core.Operation) (rel
 	var grant *programGrant
 	c.applyInput(func(int64) {
 		grant = cmp.Or(c.allowance.programs[operation.ID], &programGrant{})
-		grant.countSave(isCapture, 1)
+		grant.saveCount++
 	})
 	return func() {
-		c.applyInput(func(int64) { grant.countSave(isCapture, -1) })
+		c.applyInput(func(int64) { grant.saveCount-- })
 		endImageSave()
 	}
 }

@@ -114,8 +114,12 @@ func (w *workspace) captureVersion(ctx context.Context, operation *core.Operatio
 		imaging.PrepareImage()
 		defer imaging.TrimImage()
 	}
-	pausedAt := time.Now()
+	pausedAt, endImageSave := time.Now(), func() {}
+	if metered, isMetered := w.instance.(driver.Metered); isMetered && ledger.HasProcessLayout(task.Spec) {
+		endImageSave = w.need.excludeImageSave(metered)
+	}
 	resume := sync.OnceFunc(func() {
+		endImageSave()
 		w.instance.Resume()
 		if task.Spec.Exec != nil {
 			result.PausedTime = time.Since(pausedAt).Milliseconds()

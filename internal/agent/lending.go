@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
@@ -32,6 +34,8 @@ type needEstimator struct {
 	observedTime, periodEnd time.Duration
 	// These are the highest needs in milliwatts.
 	peak, previousPeak int64
+	// imageEndAge is the Age of the last measurement that may precede the end of an image's save.
+	imageEndAge atomic.Int64
 }
 
 // addUsage takes a measurement of a program whose cap is capPower, at corePower for each core.
@@ -59,14 +63,24 @@ func (e *needEstimator) addUsage(usage driver.Usage, capPower, declaredPower, co
 	e.peak = max(e.peak, need)
 }
 
-// addGrantUsage is addUsage for a program whose save may have a part of grant. During a capture the CPU time is that of the
-// save, and the need stays. A copy may last indefinitely while the program runs on, so what it leaves counts as the cap.
+// addGrantUsage is addUsage for a program whose save may have a part of grant. That
+// may last indefinitely while the program runs on, so what it leaves counts as the cap.
 func (e *needEstimator) addGrantUsage(usage driver.Usage, grant *programGrant, declaredPower, corePower int64) {
-	if usage.PrecedesGrant || grant.lentPower > 0 && grant.captureCount > 0 {
+	if usage.PrecedesGrant || e.samples[1].Age <= time.Duration(e.imageEndAge.Load()) {
 		e.samples = [2]driver.Usage{}
-		return
 	}
-	e.addUsage(usage, grant.power-grant.lentPower, declaredPower, corePower)
+	if !usage.PrecedesGrant {
+		e.addUsage(usage, grant.power-grant.lentPower, declaredPower, corePower)
+	}
+}
+
+// excludeImageSave keeps the CPU time of a job's engine, until the call of end, from counting as the job's need. It needs no mutex.
+func (e *needEstimator) excludeImageSave(instance driver.Metered) (end func()) {
+	e.imageEndAge.Store(math.MaxInt64)
+	return func() {
+		usage, _ := instance.GetUsage()
+		e.imageEndAge.Store(int64(usage.Age))
+	}
 }
 
 // getNeed returns declaredPower until the program has been observed for two periods.

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -33,21 +34,26 @@ func TestNeedFollowsThePeakDrawAndJumpsAtTheCap(t *testing.T) {
 	}
 }
 
-func TestLenderThatReachesItsCapDuringACopyNeedsItsWholePower(t *testing.T) {
+func TestLenderThatReachesItsCapDuringASaveNeedsItsWholePower(t *testing.T) {
 	const declaredPower, capPower, corePower, step = 64_000, 16_000, 10_000, 50 * time.Millisecond
-	for isCapture, expected := range map[bool]int64{false: declaredPower, true: capPower} {
-		estimator := needEstimator{observedTime: time.Minute, periodEnd: time.Hour, peak: capPower}
-		grant := &programGrant{power: capPower, lentPower: capPower / 2}
-		grant.countSave(isCapture, 1)
-		var usage driver.Usage
-
-		for range 4 {
-			usage.Age, usage.CPUTime = usage.Age+step, usage.CPUTime+step*76/100
-			estimator.addGrantUsage(usage, grant, declaredPower, corePower)
+	estimator := needEstimator{observedTime: time.Minute, periodEnd: time.Hour, peak: capPower}
+	grant, program := &programGrant{power: capPower, lentPower: capPower / 2, saveCount: 1}, &fakeProgram{}
+	expectNeed := func(description string, cpuTimes []time.Duration, expected int64) {
+		t.Helper()
+		for _, cpuTime := range cpuTimes {
+			program.usage.Age, program.usage.CPUTime = program.usage.Age+step, program.usage.CPUTime+cpuTime
+			estimator.addGrantUsage(program.usage, grant, declaredPower, corePower)
 		}
-
 		if actual := estimator.getNeed(declaredPower); actual != expected {
-			t.Errorf("need with isCapture=%t = %d mW, expected %d", isCapture, actual, expected)
+			t.Errorf("%s: need = %d mW, expected %d", description, actual, expected)
 		}
 	}
+	busy := slices.Repeat([]time.Duration{step * 76 / 100}, 4)
+
+	endSave := estimator.excludeImageSave(program)
+	expectNeed("while the engine saves", busy, capPower)
+	endSave()
+	expectNeed("with the rest of that in the next measurement", []time.Duration{4 * step, 0, 0, 0}, capPower)
+
+	expectNeed("while the program runs", busy, declaredPower)
 }
