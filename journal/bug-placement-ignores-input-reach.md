@@ -7,7 +7,10 @@ With ground cells, the reverse happened too: 2 of 12 tasks started on the isolat
 
 **Cause.** `isBlockedByIsolation` asked whether a task has inputs, and not where they are. It barred the platform that held them, and no other. A usable ground cell lifted the bar, although an ingest has no copy on the ground.
 
-**Fix.** `canReachInputs` follows the copies of a task's first 16 inputs. A platform that cannot reach them is barred while an allowed one can, and an isolated platform is barred only in favor of one that can.
-The platform of a task's recovery point is not barred for its inputs, since the point may exist nowhere else. The copies of an artifact on another shard are unknown, so that case is as before.
+**Fix.** `lacksInput` follows the copies of the first 16 inputs of a task that has no state yet. A platform that the plans keep from them until after the task's last start is barred, if an allowed one is not.
+An isolated platform that has them is barred only in favor of one that can fetch them now. The copies of an artifact on another shard are unknown, so that case is as before.
 
-**Tests.** `TestTaskStartsWhereItCanReachItsInput` and `TestTaskWaitsForTheCrosslinkToItsInput`. Both fail without the fix, and the tester's scripts pass.
+**The first fix had two regressions,** which the tester of the fixes found. It applied to moves too, so a job on a failing platform had no target while its input's platform was isolated.
+And it judged the crosslinks by the present, so a task was not dispatched for a gap in which its input's crosslink returned.
+
+**Tests.** `TestTaskStartsWhereItCanReachItsInputInTime` and `TestJobLeavesAFailingPlatformAlthoughItsInputIsOutOfReach`, and the scripts of both testers.

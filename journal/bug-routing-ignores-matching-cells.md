@@ -16,7 +16,9 @@
 An overflow is final, and the home gave up even a reserved window for it. Two earlier fixes, [of the size](bug-routing-ignores-cell-size.md) and [of a late contact](bug-task-goes-to-shard-with-late-contact.md), had each answered one of the questions.
 
 **Fix.** A class now says when it is in service for each kind of job, and what its cells have free. That replaces the shard's next contact. One function, `isInServiceBy`, decides for tasks, groups and plans whether a shard can run a spec in time.
-A task that only some cells may run overflows to a vacancy among those. Without one, it overflows only if its home rejects it or calls it unlikely. The same holds for any task if the other shard has idle power but no vacancy, as when its memory is full.
+A task that only some cells may run overflows to a less loaded shard with a vacancy among those. With only one of the two, it overflows only if its home rejects it or calls it unlikely. The same holds for any task if the other shard has idle power but no vacancy, as when its memory is full.
+
+At first a vacancy alone was enough, and one for `min-power` counted. The tester of the fixes showed that a burst of 48 tasks then followed one free GPU to a full shard, which rejected 4, and that a task of 800 W followed a vacancy of 100 W.
 
 Asking the other shard for a plan before each overflow would be exact. It was not built, since it doubles the planning of every task that waits, just when the shards are overloaded.
 

@@ -121,7 +121,7 @@ func IsWithinClassRating(spec *ledgerpb.Spec, power int64, class *ledgerpb.CellC
 	return (spec.Resources == nil || ledger.GetDevicePower(class.Devices, spec) < spec.MinPower) && fitsInAny(spec, power, class.Ratings)
 }
 
-// HasClassVacancy reports whether a cell of class could start the job now.
+// HasClassVacancy reports whether a cell of class could start the job now at its full power.
 func HasClassVacancy(spec *ledgerpb.Spec, class *ledgerpb.CellClass) bool {
-	return GetServiceTime(spec, class) == 0 && fitsInAny(spec, spec.MinPower, class.Vacancies) && IsWithinClassRating(spec, spec.MinPower, class)
+	return GetServiceTime(spec, class) == 0 && fitsInAny(spec, spec.Power, class.Vacancies) && IsWithinClassRating(spec, spec.MinPower, class)
 }

@@ -121,8 +121,8 @@ func TestEvacuationKeepsCrosslinkThatDelivers(t *testing.T) {
 	}
 }
 
-// submitReader stores an artifact on p0 alone, begins a gap of 10 minutes in the crosslink of isolatedPlatform, and submits a task that reads the artifact.
-func (d *dataPlane) submitReader(isolatedPlatform string, prepare func()) uint64 {
+// submitReader stores an artifact on p0 alone, calls prepare, and submits a task that reads the artifact and prefers p1.
+func (d *dataPlane) submitReader(prepare func()) *pb.Task {
 	d.Helper()
 	commit := &pb.CommitArtifact{Content: &pb.Content{Sequence: 1, ResultTree: []byte("tree"), ResultBytes: 5}}
 	create := &pb.CreateArtifact{SizeBytes: 5, OriginCell: "p0-c0", PlatformOnly: true}
@@ -132,39 +132,41 @@ func (d *dataPlane) submitReader(isolatedPlatform string, prepare func()) uint64
 	d.changeArtifact(&pb.ArtifactCommand{Kind: &pb.ArtifactCommand_Commit{Commit: commit}}, pb.Refusal_REFUSAL_NONE)
 	spec := ledger.CopyMessage(d.state.Task(d.submitStoppableProgram(hour, false, func(spec *pb.Spec) { spec.Platforms = nil })).Spec)
 	spec.Cells, spec.Inputs = []string{"p1-c1"}, []*pb.Input{{Artifact: "scene", Path: "scene", SizeBytes: 5}}
-	d.replaceLinkPlan(&pb.LinkPlan{Platform: isolatedPlatform, Crosslink: d.listAlternatingSteps(0, 10*minute)})
 	prepare()
-	return d.execute(&pb.Command{Kind: &pb.Command_Submit{Submit: &pb.SubmitCommand{Tenant: "tenant", RequestId: "reader", Spec: spec}}}, pb.Refusal_REFUSAL_NONE).Task.Id
+	return d.execute(&pb.Command{Kind: &pb.Command_Submit{Submit: &pb.SubmitCommand{Tenant: "tenant", RequestId: "reader", Spec: spec}}}, pb.Refusal_REFUSAL_NONE).Task
 }
 
-func TestTaskStartsWhereItCanReachItsInput(t *testing.T) {
-	for isolatedPlatform, isExpected := range map[string]func(cell string) bool{
-		"p0": func(cell string) bool { return !isOffP0(cell) },
-		"p1": func(cell string) bool { return !strings.HasPrefix(cell, "p1") },
-	} {
+func (d *dataPlane) planCrosslinkGap(platform string, duration int64) {
+	d.replaceLinkPlan(&pb.LinkPlan{Platform: platform, Crosslink: d.listAlternatingSteps(0, duration)})
+}
+
+func TestTaskStartsWhereItCanReachItsInputInTime(t *testing.T) {
+	for _, test := range []struct {
+		isolatedPlatform  string
+		gapDuration       int64
+		expectedPlatforms []string
+	}{{"p0", 2 * hour, []string{"p0"}}, {"p1", 2 * hour, []string{"p0", "p2"}}, {"p0", minute, []string{"p1"}}} {
 		d := newFleetWithGroundCells(t)
 
-		task := d.state.Task(d.submitReader(isolatedPlatform, func() {}))
+		task := d.submitReader(func() { d.planCrosslinkGap(test.isolatedPlatform, test.gapDuration) })
 
-		if !ledger.IsStarted(task) || !isExpected(task.Cell) {
-			t.Errorf("with %s isolated, the task has status %v on cell %q", isolatedPlatform, task.Status, task.Cell)
+		if !ledger.IsStarted(task) || !slices.Contains(test.expectedPlatforms, task.Cell[:2]) {
+			t.Errorf("%+v: the task has status %v on cell %q", test, task.Status, task.Cell)
 		}
 	}
 }
 
-func TestTaskWaitsForTheCrosslinkToItsInput(t *testing.T) {
+func TestJobLeavesAFailingPlatformAlthoughItsInputIsOutOfReach(t *testing.T) {
 	d := newDataPlane(t, 3, 3)
-	id := d.submitReader("p0", func() {
-		for _, cell := range []string{"p0-c0", "p0-c1", "p0-c2"} {
-			d.execute(&pb.Command{Kind: &pb.Command_CordonCell{CordonCell: cell}}, pb.Refusal_REFUSAL_NONE)
-		}
-	})
+	id := d.submitReader(func() {}).Id
+	d.planCrosslinkGap("p0", 2*hour)
 
-	d.advance(10*minute - second)
-	hasStartedInGap := ledger.IsStarted(d.state.Task(id))
-	d.advance(6 * second)
+	for _, cell := range []string{"p1-c0", "p1-c2", "p1-c1"} {
+		d.execute(&pb.Command{Kind: &pb.Command_Drain{Drain: &pb.DrainCommand{Cell: cell, Draining: true}}}, pb.Refusal_REFUSAL_NONE)
+	}
+	d.advance(second)
 
-	if task := d.state.Task(id); hasStartedInGap || !ledger.IsStarted(task) {
-		t.Errorf("hasStartedInGap = %t, task = %v, expected it to start within 5 s of the gap's end", hasStartedInGap, task)
+	if task := d.state.Task(id); !strings.HasPrefix(task.Move.GetTarget(), "p2") {
+		t.Errorf("task = %v, expected a move to p2", task)
 	}
 }

@@ -84,53 +84,51 @@ func (m *Manager) recordLinkSuccess(holders []string) {
 	}
 }
 
-// canReachInputs reports whether the cells of platform can fetch the task's first inputs now. isKnown is false if
-// the platform is isolated, and the shard knows no copy of one of them.
-func (m *Manager) canReachInputs(now int64, task *ledgerpb.Task, platform *Platform) (isReachable, isKnown bool) {
-	inputs, isIsolated := task.Spec.Inputs, platform.IsIsolated(now)
-	isInReach := func(cell string) bool {
-		holder := m.FindPlatformOf(cell)
-		return holder == platform || holder != nil && (holder.IsGround() || !isIsolated && !holder.IsIsolated(now))
-	}
-	isKnown = !isIsolated || len(inputs) <= maxLocatedInputCount
-	for _, input := range inputs[:min(len(inputs), maxLocatedInputCount)] {
-		replicas := m.findInputObject(task.Tenant, input).GetReplicas()
-		switch {
-		case slices.ContainsFunc(replicas, func(replica *ledgerpb.Replica) bool { return m.state.HasCopy(replica) && isInReach(replica.Cell) }):
-		case slices.ContainsFunc(m.inputLocations.findLocations(task.Tenant, input), func(location inputLocation) bool { return m.FindPlatformOf(location.cell) == platform }):
-		case slices.ContainsFunc(replicas, m.state.HasCopy):
-			return false, true
-		case isIsolated:
-			isKnown = false
+// lacksInput reports whether one of the task's first inputs has copies, none of which the cells of platform can fetch. isCutOff says whose crosslink is down.
+func (m *Manager) lacksInput(task *ledgerpb.Task, platform *Platform, isCutOff func(*Platform) bool) bool {
+	isInReach := func(replica *ledgerpb.Replica) bool {
+		if !m.state.HasCopy(replica) {
+			return false
 		}
+		holder := m.FindPlatformOf(replica.Cell)
+		return holder == platform || replica.IsGround || !isCutOff(platform) && !isCutOff(holder)
 	}
-	return true, isKnown
+	isCached := func(location inputLocation) bool { return m.FindPlatformOf(location.cell) == platform }
+	inputs := task.Spec.Inputs
+	return slices.ContainsFunc(inputs[:min(len(inputs), maxLocatedInputCount)], func(input *ledgerpb.Input) bool {
+		replicas := m.findInputObject(task.Tenant, input).GetReplicas()
+		return !slices.ContainsFunc(replicas, isInReach) && slices.ContainsFunc(replicas, m.state.HasCopy) &&
+			!slices.ContainsFunc(m.inputLocations.findLocations(task.Tenant, input), isCached)
+	})
 }
 
 // isBlockedByIsolation reports whether a new instance of the task should avoid cell, whose platform could not fetch or not deliver its data.
 // It may still move within that platform, and start there if no platform that it allows is better off.
 func (m *Manager) isBlockedByIsolation(now int64, task *ledgerpb.Task, cell *ledger.Cell) bool {
-	platform := m.platforms.find(cell.Record.Platform)
-	if ledger.IsStarted(task) && m.FindPlatformOf(task.Cell) == platform {
-		return false
-	}
+	platform, spec := m.platforms.find(cell.Record.Platform), task.Spec
 	isAllowed := func(other *Platform) bool {
-		return !other.IsGround() && (len(task.Spec.Platforms) == 0 || slices.Contains(task.Spec.Platforms, other.Name))
+		return !other.IsGround() && (len(spec.Platforms) == 0 || slices.Contains(spec.Platforms, other.Name))
 	}
-	reachesInputs := func(other *Platform) bool {
-		isReachable, isKnown := m.canReachInputs(now, task, other)
-		return isReachable && isKnown
+	// A job with state goes where that can go. Only the inputs decide where another begins.
+	if len(spec.Inputs) > 0 && !ledger.IsStarted(task) && !ledger.HasData(ledger.GetResumePoint(task).GetContent()) {
+		returnsTooLate := func(other *Platform) bool {
+			return ledger.FindNextContact(other.Cells[0].GetLinkPlan().GetCrosslink(), now) > max(now, spec.Deadline-spec.Duration)
+		}
+		if m.lacksInput(task, platform, returnsTooLate) {
+			return slices.ContainsFunc(m.platforms, func(other *Platform) bool { return isAllowed(other) && !m.lacksInput(task, other, returnsTooLate) })
+		}
+		isIsolated := func(other *Platform) bool { return other.IsIsolated(now) }
+		isBetterOff := func(other *Platform) bool {
+			return !isIsolated(other) && isAllowed(other) && !m.lacksInput(task, other, isIsolated)
+		}
+		if isIsolated(platform) && !m.lacksInput(task, platform, isIsolated) && !slices.ContainsFunc(m.platforms, isBetterOff) {
+			return false
+		}
 	}
-	isReachable, isKnown := m.canReachInputs(now, task, platform)
-	// The platform of a recovery point has staged the inputs before, and no other may have that point.
-	hasRunThere := len(ledger.GetPoints(task)) > 0 && slices.ContainsFunc(ledger.GetResumePoint(task).GetHolders(), func(name string) bool { return m.FindPlatformOf(name) == platform })
-	if !isReachable && !hasRunThere && slices.ContainsFunc(m.platforms, func(other *Platform) bool { return isAllowed(other) && reachesInputs(other) }) {
-		return true
-	}
-	if !platform.IsIsolated(now) {
+	if !platform.IsIsolated(now) || ledger.IsStarted(task) && m.FindPlatformOf(task.Cell) == platform {
 		return false
 	}
-	fetchesData := !isReachable || !isKnown || ledger.HasData(ledger.GetResumePoint(task).GetContent())
+	fetchesData := len(spec.Inputs) > 0 || ledger.HasData(ledger.GetResumePoint(task).GetContent())
 	if contact := ledger.FindNextContact(cell.GetLinkPlan().GetCrosslink(), now); !fetchesData && now < contact && contact < task.Spec.Deadline {
 		return false // Its result waits for the planned contact.
 	}
@@ -143,9 +141,7 @@ func (m *Manager) isBlockedByIsolation(now int64, task *ledgerpb.Task, cell *led
 	if holdsPoint && len(ledger.GetPoints(task)) > 0 || (holdsPoint || !ledger.HasData(resumePoint.GetContent())) && m.hasUsableGroundCell(now) {
 		return false
 	}
-	return slices.ContainsFunc(m.platforms, func(other *Platform) bool {
-		return !other.IsIsolated(now) && isAllowed(other) && (!isReachable || reachesInputs(other))
-	})
+	return slices.ContainsFunc(m.platforms, func(other *Platform) bool { return !other.IsIsolated(now) && isAllowed(other) })
 }
 
 // designateNeighbor gives object, a mutable record, a replica beside the instance of task, unless it has one. That

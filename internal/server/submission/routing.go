@@ -149,8 +149,13 @@ func (r *Router) routeSubmission(current *directory.View, submit *ledgerpb.Submi
 	other, isAvailable := r.SelectShard(eligible, spec.MinPower, home)
 	if !isHomeEligible {
 		submit.ForwardTo = new(other)
-	} else if isAvailable && (isVacant || r.shardHealth[other].rank(spec.MinPower) <= max(idlePressure, r.shardHealth[home].rank(spec.MinPower)-overflowMargin)) {
-		submit.OverflowTo, submit.OverflowsOnlyIfUnlikely = new(other), !isVacant && (isRestricted || r.isIdleWithoutVacancy(other, spec))
+		return
+	}
+	isLessLoaded := r.shardHealth[other].rank(spec.MinPower) <= max(idlePressure, r.shardHealth[home].rank(spec.MinPower)-overflowMargin)
+	if isAvailable && (isLessLoaded || isVacant) {
+		// Every task of a burst sees the same vacancy, so that alone is no reason to give up a likely start.
+		isBetter := isLessLoaded && (isVacant || !isRestricted && !r.isIdleWithoutVacancy(other, spec))
+		submit.OverflowTo, submit.OverflowsOnlyIfUnlikely = new(other), !isBetter
 	}
 }
 

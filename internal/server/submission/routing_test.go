@@ -34,7 +34,8 @@ func TestTaskWithADeviceOverflowsByTheCellsThatHaveOne(t *testing.T) {
 		pressure, serviceAt                   int64
 		isVacant, isOffered, isOnlyIfUnlikely bool
 	}{
-		"a free device on a busy shard":  {900, 0, true, true, false},
+		"a free device on a busy shard":  {900, 0, true, true, true},
+		"a free device on an idle shard": {-900, 0, true, true, false},
 		"a busy device on an idle shard": {-900, 0, false, true, true},
 		"a busy device on a busy shard":  {900, 0, false, false, false},
 		"a device in a long gap":         {-900, 91, false, false, false},
