@@ -178,10 +178,10 @@ func (m *Margins) countExitBatch(spec *ledgerpb.Spec, dataClass int) (batchSize 
 	return batchSize
 }
 
-// ComputeInitialSlack returns the slack that the task had when it could first have started.
+// ComputeInitialSlack returns the slack that the task had when it could first have started, or 0 if a step of the clocks or an update has made that negative.
 func ComputeInitialSlack(task *ledgerpb.Task) int64 {
 	spec := task.Spec
-	return spec.Deadline - max(task.SubmittedAt, spec.EarliestStart) - ledger.GetInitialDuration(task)
+	return max(0, spec.Deadline-max(task.SubmittedAt, spec.EarliestStart)-ledger.GetInitialDuration(task))
 }
 
 // DescribeExitBatches returns the part of m that follows from the ledger alone, and so is equal on all replicas.

@@ -3,6 +3,8 @@ package estimates
 import (
 	"math/rand/v2"
 	"testing"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
 func TestDelayEstimateFollowsNinetiethPercentile(t *testing.T) {
@@ -15,5 +17,14 @@ func TestDelayEstimateFollowsNinetiethPercentile(t *testing.T) {
 		if actual := estimate.scale(1, 1); actual < maxDelay*8/10 || actual > maxDelay*11/10 {
 			t.Errorf("estimate = %d ms for delays uniform in [0, %d), expected about 90%% of that", actual, maxDelay)
 		}
+	}
+}
+
+// A negative slack would make a margin negative, and let a profile end after the deadline.
+func TestInitialSlackIsZeroAfterAStepOfTheClocks(t *testing.T) {
+	task := &ledgerpb.Task{SubmittedAt: 3_600_000, Spec: &ledgerpb.Spec{Duration: 1_000, Deadline: 30_000}}
+
+	if slack := ComputeInitialSlack(task); slack != 0 {
+		t.Errorf("slack = %d, expected 0", slack)
 	}
 }
