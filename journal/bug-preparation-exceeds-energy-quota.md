@@ -14,4 +14,12 @@ The tests passed, and an independent tester showed two regressions on real proce
 
 Both are worse than the bug, so the attempt was undone, and **the issue stays open**. A next attempt should trim nothing, charge only the required part of a stop reserve, and compare staging time with the free quota cell by cell.
 
-**Test.** `TestTimeToPrepareAJobStaysWithinTheEnergyQuota` is expected to fail.
+**A second attempt** trims nothing, and was kept. A task waits for the energy to create or restore its state, unless that and its work exceed the total. The rest has no fix that keeps today's tasks running:
+
+| Part | Why a task does not wait for it |
+| --- | --- |
+| The required part of a stop reserve | Up to 15 s at full power can again be nearly the whole quota, behind a job of 1 W. Without the reserve, the job can lose its work, which ranks above a quota. |
+| Staging | It depends on the cell, while a shard asks for its share before it has chosen one. A share that covers only the work would never start the task. |
+| Any preparation that exceeds the total | The task would be rejected, or trimmed as in the first attempt. Earlier releases ran it. |
+
+**Test.** `TestTaskWaitsForTheEnergyToPrepareItsJob`. `TestTimeToPrepareAJobStaysWithinTheEnergyQuota` is expected to fail.

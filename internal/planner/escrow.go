@@ -47,7 +47,7 @@ func (p *Planner) limitPadding(task *ledgerpb.Task, padding int64) int64 {
 	if account.Total[ledger.QuotaWork] == ledger.UnlimitedQuota || ledger.IsOverrunning(task) {
 		return padding
 	}
-	free := account.GetFree(task.Spec.Priority).Plus(ledger.GetReservedQuota(p.state.Task(task.Id))).ExcessOver(ledger.GetQuotaDemand(task))
+	free := account.GetFree(task.Spec.Priority).Plus(ledger.GetReservedQuota(p.state.Task(task.Id))).ExcessOver(account.GetDemand(task))
 	return min(padding, ledger.ToMicrojoules(free[ledger.QuotaWork])/task.Spec.Power)
 }
 

@@ -89,3 +89,26 @@ func TestTimeToPrepareAJobStaysWithinTheEnergyQuota(t *testing.T) {
 	}
 	require.ExpectedFailure(t, "preparation-exceeds-energy-quota", violation)
 }
+
+func TestTaskWaitsForTheEnergyToPrepareItsJob(t *testing.T) {
+	const quotaWork = 1000 * watt * 20 * second
+	s := newTestShard(t, 3, 1)
+	s.setQuota(&pb.Quota{Tenant: "default", ReservedWork: quotaWork})
+	s.submit("holder", 1000, 15*second, hour)
+
+	s.submit("job", 1000, second, hour, func(spec *pb.Spec) { spec.StateBytes = 1 << 30 })
+
+	s.expectDecision("job", deferred, "QUOTA_EXCEEDED")
+	s.advance(15*second + 500)
+	s.expectStatus("job", pb.Status_STATUS_STARTED)
+}
+
+func TestCriticalTaskTakesTheEnergyOfAStopReserve(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.setQuota(&pb.Quota{Tenant: "default", ReservedWork: 1000 * watt * 20 * second})
+	s.submit("holder", 1000, 2*second, hour, asProgram, mayOverrun, withoutSuspension, withGracePeriod(15*second), startingAt(s.now+minute))
+
+	s.submit("critical", 1000, 10*second, 20*second, asCritical)
+
+	s.expectFirstInstanceRunning("critical")
+}

@@ -436,7 +436,7 @@ func (s *promotionPass) promoteWaiter(w *waiter, task *ledgerpb.Task, target tie
 		target = tierUnqueued
 	}
 	s.planner.setTier(w, task, target, w.isSelected)
-	s.promotedLoad, s.promotedQuota = s.promotedLoad.Plus(getShareLoad(task.Spec)), s.promotedQuota.Plus(ledger.GetQuotaDemand(task))
+	s.promotedLoad, s.promotedQuota = s.promotedLoad.Plus(getShareLoad(task.Spec)), s.promotedQuota.Plus(w.owner.quota.GetDemand(task))
 }
 
 // promoteQuotaWaiters returns false if it has stopped at the cost limit.

@@ -114,7 +114,7 @@ func (s *skippedTask) estimateStart(now int64, owner *tenant) int64 {
 	slices.SortStableFunc(holders, func(a, b quotaHolder) int { return cmp.Compare(b.end, a.end) })
 	free := owner.quota.GetFree(getQuotaPriority(s.task)).Plus(owner.quota.GetHeld())
 	for _, holder := range holders {
-		if free = free.Minus(holder.getAmount()); !ledger.GetQuotaDemand(s.task).FitsIn(free) {
+		if free = free.Minus(holder.getAmount()); !owner.quota.GetDemand(s.task).FitsIn(free) {
 			return holder.end
 		}
 	}

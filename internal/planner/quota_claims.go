@@ -24,7 +24,7 @@ const (
 func (p *Planner) listQuotaWaiters(now int64, owner *tenant) (uses []*ledgerpb.QuotaUse) {
 	for _, id := range owner.lesseeIDs {
 		if task := p.state.Task(id); lacksLeasedQuota(task) && task.Spec.Power <= owner.quota.Total[ledger.QuotaPower] && len(uses) < maxClaimSearches {
-			uses = append(uses, describeQuotaWaiter(now, task, nil))
+			uses = append(uses, describeQuotaWaiter(now, task, owner, nil))
 		}
 	}
 	if !owner.hasQuotaWaiters() {
@@ -37,7 +37,7 @@ func (p *Planner) listQuotaWaiters(now int64, owner *tenant) (uses []*ledgerpb.Q
 			continue
 		}
 		task := p.state.Task(w.id)
-		use := describeQuotaWaiter(now, task, w)
+		use := describeQuotaWaiter(now, task, owner, w)
 		// Only critical tasks claim several at a time.
 		if searchCount < maxClaimSearches && (!hasClaimant || use.Priority == umbrav1.Priority_PRIORITY_CRITICAL) && p.mayTakeQuota(now, task, owner) {
 			use.HasPlacement = p.lacksOnlyQuota(now, lifecycle.CopyTask(task), owner)
@@ -49,8 +49,8 @@ func (p *Planner) listQuotaWaiters(now int64, owner *tenant) (uses []*ledgerpb.Q
 }
 
 // describeQuotaWaiter needs w, the waiter of task, unless task is overrunning.
-func describeQuotaWaiter(now int64, task *ledgerpb.Task, w *waiter) *ledgerpb.QuotaUse {
-	use := &ledgerpb.QuotaUse{Amount: ledger.GetQuotaDemand(task).Encode(), Priority: getQuotaPriority(task), Duration: Never, HasStarted: true}
+func describeQuotaWaiter(now int64, task *ledgerpb.Task, owner *tenant, w *waiter) *ledgerpb.QuotaUse {
+	use := &ledgerpb.QuotaUse{Amount: owner.quota.GetDemand(task).Encode(), Priority: getQuotaPriority(task), Duration: Never, HasStarted: true}
 	if use.Priority != overrunPriority {
 		use.Duration, use.Rank, use.HasStarted, use.Slack = ledger.GetInitialDuration(task), w.rank, mayOvertakeQuotaWaiters(task), lifecycle.ComputeExpiry(task)-now
 		use.CanAwaitFailover = now < w.shareWaitEnd && use.Slack >= shareTimeout

@@ -75,7 +75,8 @@ func (t *tenant) countQuotaHolder(task *ledgerpb.Task, sign int64) {
 	if t.quotaHolders == nil || getQuotaPriority(task) == umbrav1.Priority_PRIORITY_CRITICAL || task.Move.GetTarget() != "" {
 		return
 	}
-	item := quotaHolder{task.Id, computeYieldOrder(task), getQuotaPriority(task), task.StartedAt, computeExpectedEnd(task), task.Spec.Power, ledger.GetQuotaDemand(task)[ledger.QuotaWork], task.Spec.Resources.GetThousandths()}
+	work := max(ledger.GetQuotaDemand(task)[ledger.QuotaWork], ledger.GetReservedQuota(task)[ledger.QuotaWork])
+	item := quotaHolder{task.Id, computeYieldOrder(task), getQuotaPriority(task), task.StartedAt, computeExpectedEnd(task), task.Spec.Power, work, task.Spec.Resources.GetThousandths()}
 	if sign > 0 {
 		t.quotaHolders.Set(item)
 	} else {
@@ -147,7 +148,7 @@ func (p *Planner) planQuotaPreemption(now int64, task *ledgerpb.Task, owner *ten
 	if owner.quotaHolders == nil || task.Spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL || !p.mayTakeQuota(now, task, owner) {
 		return quotaYield{}
 	}
-	excess := quota.ComputeExcess(ledger.GetQuotaDemand(task), owner.quota.GetFree(getQuotaPriority(task)))
+	excess := quota.ComputeExcess(owner.quota.GetDemand(task), owner.quota.GetFree(getQuotaPriority(task)))
 	holders, isCovered := p.selectQuotaVictims(owner, excess, func(holder quotaHolder) bool { return !owner.lesseeIDs.Contains(holder.id) })
 	if !isCovered {
 		return quotaYield{}

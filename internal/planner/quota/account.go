@@ -13,6 +13,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
 // OverrunPriority is the priority with which an overrunning job holds quota and waits for it.
@@ -58,12 +59,24 @@ func (a *Account) GetFree(priority umbrav1.Priority) ledger.QuotaAmount {
 	return limit.Minus(a.GetHeld())
 }
 
+// GetDemand returns the quota for which the task waits. For a new instance that includes the energy to create or restore
+// its state. If the total cannot cover that too, no wait would help, and the task needs only its work.
+func (a *Account) GetDemand(task *ledgerpb.Task) ledger.QuotaAmount {
+	demand := ledger.GetQuotaDemand(task)
+	if total := a.Total[ledger.QuotaWork]; total != ledger.UnlimitedQuota && !ledger.IsStarted(task) && !ledger.IsOverrunning(task) {
+		if work := timeline.MulDiv(task.Spec.Power, max(0, lifecycle.GetPaddingTime(task)-ledger.UnchargedPadding), 1000); work <= total-demand[ledger.QuotaWork] {
+			demand[ledger.QuotaWork] += work
+		}
+	}
+	return demand
+}
+
 // FindExcess returns the limit that a reservation for task at priority would exceed, if the tenant also held extraHeld.
 func (a *Account) FindExcess(task *ledgerpb.Task, priority umbrav1.Priority, extraHeld ledger.QuotaAmount) (lifecycle.Cause, bool) {
 	if !a.IsLimited() {
 		return lifecycle.Cause{}, false
 	}
-	return DescribeExcess(ledger.GetQuotaDemand(task), a.GetFree(priority).Minus(extraHeld))
+	return DescribeExcess(a.GetDemand(task), a.GetFree(priority).Minus(extraHeld))
 }
 
 // CanGrow reports whether other shards have a part of the tenant's power or work.
