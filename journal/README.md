@@ -900,3 +900,6 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | The Python client raised KeyError for a deletion on an earlier server | [bug-python-deletion-raises-key-error](bug-python-deletion-raises-key-error.md) |
 | Imports failed after one silent or closed connection | [bug-import-gives-up-early](bug-import-gives-up-early.md) |
 | Imports and exports exited with 1 for a missing object or credential | [bug-import-exit-codes](bug-import-exit-codes.md) |
+| An overrun with a whole lease had no precedence | [bug-whole-lease-has-no-precedence](bug-whole-lease-has-no-precedence.md) |
+| A critical task could not take the energy of a stop reserve | [bug-stop-reserve-hides-quota](bug-stop-reserve-hides-quota.md) |
+| A negative slack let a profile end after its deadline | [bug-negative-slack-passes-deadline](bug-negative-slack-passes-deadline.md) |

@@ -17,8 +17,9 @@
 
 **Partial fix.** An overrun that its tenant's history predicts gains nothing over other tenants. The full fix would lose nearly five times as many started jobs, mostly of tenants that seldom overrun, and started work comes first. The issue stays open for the remaining 0.029.
 
-**Another finding.** An overrun whose lease has full power until its deadline is in no index, and so has no precedence. That is `whole-lease-has-no-precedence`. Indexing it cost 0.009 of goodput in that mission and in HPC2N, saved no more jobs, and failed `TestOverrunDelaysNoWaitingTask`.
+**A second attempt** gave an overrun precedence only within its tenant, [with whole leases included](bug-whole-lease-has-no-precedence.md#measured). It removes the loss, but 0.73 of the started underdeclared jobs then finish instead of 0.94, and their work is gone.
+On a full cell either the overrun or the new task gets the power, and a job without a history shows nothing that would tell a rare overrun from a habit. It was not kept.
 
-**Test.** `TestExpectedOverrunPrecedesOnlyTheTasksOfItsTenant`. `TestUnexpectedOverrunDelaysNoOtherTenant` and `TestOverrunWithAWholeLeasePrecedesNewTasks` are expected to fail.
+**Test.** `TestExpectedOverrunPrecedesOnlyTheTasksOfItsTenant`. `TestUnexpectedOverrunDelaysNoOtherTenant` is expected to fail.
 
 **Cost.** None in goodput: the whole mission has 0.804 before and 0.809 after.

@@ -104,6 +104,8 @@ type cellEntry struct {
 	shortenedIDs ledger.IDSet
 	// saverIDs holds the programs that are moving, or save only on their stop signal.
 	saverIDs ledger.IDSet
+	// overrunIDs holds the jobs that have outlasted their planned duration.
+	overrunIDs ledger.IDSet
 	// unobservedRiseAt is the result of telemetry.FindUnobservedRise.
 	unobservedRiseAt int64
 	// nextLimitAt is when the limits next change, if it is in the future.
@@ -274,6 +276,7 @@ func (f *fleet) countTask(task *ledgerpb.Task, sign int64) {
 	f.countLoan(cell, task, sign)
 	cell.countShortenedJob(task, sign)
 	cell.countSavingJob(task, sign)
+	cell.countOverrun(task, sign)
 	if sign < 0 {
 		cell.slowed.removeTask(task.Id)
 	} else if !ledger.HasJobExited(task) && !ledger.IsBorrowing(task) && !ledger.IsStopping(task) && isSlowed(task) {

@@ -275,7 +275,7 @@ func (p *Planner) mayRenewLease(now int64, task *ledgerpb.Task) bool {
 		return ledger.NeedsReconciliation(task)
 	}
 	hasEnded := lifecycle.GetReservationEnd(task) <= now
-	if ledger.IsStopping(task) || hasEnded && task.Spec.ForbidSuspension || task.Move != nil && !p.mayResumeDuringMove(now, task) {
+	if !isSlowed(task) || ledger.IsStopping(task) || hasEnded && task.Spec.ForbidSuspension || task.Move != nil && !p.mayResumeDuringMove(now, task) {
 		return false
 	}
 	if hasEnded && ledger.SavesOnStopSignal(task) && !preemption.HasUnsavedWork(now, task) && preemption.GetReleaseTime(task) < now+task.Spec.StopGracePeriod {

@@ -16,15 +16,24 @@ import (
 // maxOverrunFactor times its duration is the run time at which that precedence ends. It bounds what a short declaration gains.
 const maxOverrunFactor = 4
 
+// countOverrun observes that task, which has started on the cell, is added or removed, as sign is 1 or -1.
+func (c *cellEntry) countOverrun(task *ledgerpb.Task, sign int64) {
+	switch {
+	case !ledger.IsOverrunning(task) || ledger.HasJobExited(task) || ledger.IsBorrowing(task) || ledger.IsStopping(task):
+	case sign > 0:
+		c.overrunIDs.Add(task.Id)
+	default:
+		c.overrunIDs.Remove(task.Id)
+	}
+}
+
 // listFavoredOverruns returns the overrunning instances of the cell that have precedence over new tasks of the given priority.
 func (p *Planner) listFavoredOverruns(now int64, cell *cellEntry, priority umbrav1.Priority) (tasks []*ledgerpb.Task) {
 	if !cell.HasLeases() || priority == umbrav1.Priority_PRIORITY_CRITICAL || p.isBacklogShort() {
 		return nil
 	}
-	for _, entry := range cell.slowed {
-		if entry.isOverrunning {
-			tasks = append(tasks, p.state.Task(entry.id))
-		}
+	for _, id := range cell.overrunIDs {
+		tasks = append(tasks, p.state.Task(id))
 	}
 	return slices.DeleteFunc(tasks, func(task *ledgerpb.Task) bool {
 		return task.Spec.Priority < priority || ledger.EstimateWorkDone(task, now)/task.Spec.Power >= maxOverrunFactor*task.Spec.Duration

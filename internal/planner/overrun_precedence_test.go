@@ -54,5 +54,5 @@ func TestOverrunWithAWholeLeasePrecedesNewTasks(t *testing.T) {
 
 	s.submit("a/own", 1500, minute, 9*hour)
 
-	require.ExpectedFailure(t, "whole-lease-has-no-precedence", s.checkStatus("a/own", pb.Status_STATUS_PENDING))
+	s.expectStatus("a/own", pb.Status_STATUS_PENDING)
 }

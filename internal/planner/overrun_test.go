@@ -59,12 +59,12 @@ func TestOverrunYieldsToAnyTaskAndResumes(t *testing.T) {
 	expectEqual(t, "epoch", s.tasks["a/endless"].Epoch, 1)
 }
 
-func TestOverrunDelaysNoWaitingTask(t *testing.T) {
+func TestOverrunDelaysABacklogOnlyUntilItsPrecedenceEnds(t *testing.T) {
 	const taskCount = 2 * minShortBacklog
 	s := newTestShard(t, 1, 1)
 	s.submit("endless", 1500, 10*second, hour, mayOverrun, asCritical)
 	s.submitMany("waiting", taskCount, 1500, 5*second, hour, asBatch)
-	s.advanceEndless("endless", 12*second+taskCount*5200)
+	s.advanceEndless("endless", maxOverrunFactor*10*second+2*second+taskCount*5200)
 	expectEqual(t, "unfinished tasks", len(s.state.Tasks()), 1)
 	expectEqual(t, "power of the overrunning job", s.sumPower("endless"), 1500)
 }
