@@ -69,7 +69,7 @@ func (p *Planner) visitCell(now int64, cell *cellEntry) bool {
 	cell.isFillOwed = false
 	cost, sequence := p.committer.GetCost(), p.state.Sequence()
 	p.reserveLargeTasks(now, cell)
-	hadSlowedJobs := cell.slowed.mayBeFaster()
+	slowedSlack := cell.slowed.findMaxSlack()
 	if !p.speedUpTasks(now, cell) {
 		return false
 	}
@@ -78,7 +78,7 @@ func (p *Planner) visitCell(now int64, cell *cellEntry) bool {
 	if !p.fillCellFrom(now, now, cell) {
 		return false
 	}
-	p.offerSlack(now, cell, hadSlowedJobs)
+	p.offerSlack(now, cell, slowedSlack)
 	if cell.gapFill.position != 0 {
 		// A pass over a gap takes many ticks, and each repeats the work above, which must not use up its share.
 		p.committer.RaiseCostLimit(p.committer.GetCost() - cost)

@@ -81,8 +81,9 @@ func (f *fleet) hasSlackFor(now int64, task *ledgerpb.Task, cell *cellEntry) boo
 
 // offerSlack gives the load of the cell's jobs with ample slack to its suspended stages, and then to waiters. A busy planner does not.
 // That load returns to those jobs with each exit, so the next round of a wide pipeline needs this visit.
-// Waiters with an estimated start take it only before one that needs it, or if hadSlowedJobs, since postponed jobs take the load that they count on.
-func (p *Planner) offerSlack(now int64, cell *cellEntry, hadSlowedJobs bool) {
+// Waiters with an estimated start take it only before one that needs it, or from slowed jobs, since those take the load that they count on.
+// slowedSlack is the result of slowedTasks.findMaxSlack before this visit has resumed any.
+func (p *Planner) offerSlack(now int64, cell *cellEntry, slowedSlack int64) {
 	if !p.costRate.isIdle() || cell.isCordoned || cell.trend.IsInRamp(now) {
 		return
 	}
@@ -95,8 +96,13 @@ func (p *Planner) offerSlack(now int64, cell *cellEntry, hadSlowedJobs bool) {
 	for _, id := range producerIDs {
 		p.resumeOnSlack(now, p.state.Task(id), cell)
 	}
-	waiters, missCount := p.listSlackWaiters(now, cell), 0
-	if !hadSlowedJobs && !slices.ContainsFunc(waiters, func(w *waiter) bool { return w.isStage || !w.isSelected }) {
+	// Only a recent search for victims justifies the cost of reading every task of the cell.
+	maxSlack := max(slowedSlack, cell.obligations.findMaxSlack())
+	if maxSlack == 0 {
+		return
+	}
+	waiters, missCount := p.listSlackWaiters(now, cell, maxSlack), 0
+	if slowedSlack == 0 && !slices.ContainsFunc(waiters, func(w *waiter) bool { return w.isStage || !w.isSelected }) {
 		return
 	}
 	for _, w := range waiters {
@@ -108,17 +114,30 @@ func (p *Planner) offerSlack(now int64, cell *cellEntry, hadSlowedJobs bool) {
 	}
 }
 
-// listSlackWaiters returns the first waiters of the cell's queues that may be due soon enough to postpone one of its jobs, in order of tier and rank.
-func (p *Planner) listSlackWaiters(now int64, cell *cellEntry) (waiters []*waiter) {
-	pools := p.listCellQueues(cell)
-	if !slices.ContainsFunc(pools, (*waitQueues).hasWaiters) {
-		return nil
+// findMaxSlack returns the most slack of a job that may be postponed. x may be nil.
+func (x *obligationIndex) findMaxSlack() (slack int64) {
+	if x != nil {
+		for _, job := range x.obligations {
+			slack = max(slack, job.dueAt-job.end)
+		}
 	}
-	maxSlack, backlogTime := int64(0), p.fleet.estimateBacklogTime(now)
-	for _, job := range cell.getObligations(now) {
-		maxSlack = max(maxSlack, job.dueAt-job.end)
+	return slack
+}
+
+// findMaxSlack returns the most slack of a covered task that is slowed now or later.
+func (s slowedTasks) findMaxSlack() (slack int64) {
+	for index := range s {
+		if entry := &s[index]; entry.checkAt != Never {
+			slack = max(slack, int64(entry.slackSeconds)*1000)
+		}
 	}
-	for _, queues := range pools {
+	return slack
+}
+
+// listSlackWaiters returns the first waiters of the cell's queues that may be due soon enough to postpone a job with maxSlack, in order of tier and rank.
+func (p *Planner) listSlackWaiters(now int64, cell *cellEntry, maxSlack int64) (waiters []*waiter) {
+	backlogTime := p.fleet.estimateBacklogTime(now)
+	for _, queues := range p.listCellQueues(cell) {
 		for w := range queues.listFirstWaiters(len(queues.rows)) {
 			if !w.isStarted && preemption.ComputeMinSlack(max(0, w.rank-now)+w.work/w.power, backlogTime) <= maxSlack {
 				waiters = append(waiters, w)

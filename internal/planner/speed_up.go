@@ -18,7 +18,9 @@ type slowedTask struct {
 	// Before checkAt, the task is worth a new profile only if neededPower is free.
 	checkAt, neededPower int64
 	// minGain is the least free power that is worth a new profile at any time.
-	minGain                  int32
+	minGain int32
+	// slackSeconds is the time from the end of a covering profile to the deadline.
+	slackSeconds             int32
 	isCovered, isOverrunning bool
 	// isProducer holds if a consumer waits for the task.
 	isProducer bool
@@ -38,6 +40,7 @@ func (s *slowedTasks) addTask(task *ledgerpb.Task) {
 	if entry.isCovered {
 		entry.readProfile(task.WorkTime, task)
 		entry.isProducer = task.NeededBy != 0
+		entry.slackSeconds = int32(min(task.Spec.Deadline-lifecycle.GetReservationEnd(task), maxPlanHorizon) / 1000)
 		entry.awaitsRampEnd = mayAwaitRampEnd(task) && lifecycle.GetReservationEnd(task)-task.WorkTime > minRampSlack
 	}
 	index, _ := s.findIndex(task.Id)
