@@ -276,11 +276,26 @@ func (p *Planner) readmitTask(now int64, task *ledgerpb.Task, owner *tenant) ([]
 	if now < task.Spec.Deadline && task.WorkDone >= ledger.ComputeTotalWork(task) && !extendWork(now, task) {
 		return nil, refuseAmendment(task, "its checkpoint has used all of max_duration=%v", time.Duration(task.Spec.MaxDuration)*time.Millisecond)
 	}
+	dropExpiredExtension(now, task)
 	if !p.rejectInfeasible(now, task) && !p.requireApproval(now, task) {
 		lifecycle.DeferOrReject(now, task, lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_TASK_REQUEUED})
 		p.estimateRestart(now, task, owner)
 	}
 	return nil, nil
+}
+
+// dropExpiredExtension plans task, a new record that is requeued and has not started since, for its declaration, if only
+// the extensions of its earlier run have made it expire. It reports whether it has. The job may have hung in that run.
+func dropExpiredExtension(now int64, task *ledgerpb.Task) bool {
+	if task.RequeuedAt == 0 || task.StartedAt != 0 || now < lifecycle.ComputeExpiry(task) {
+		return false
+	}
+	declared := lifecycle.CopyTask(task)
+	if lifecycle.LimitExtension(declared, task.WorkDone, lifecycle.MinOverrunStep); now >= lifecycle.ComputeExpiry(declared) {
+		return false
+	}
+	task.ExtraWork = declared.ExtraWork
+	return true
 }
 
 // estimateRestart gives the deferral of task, a requeued one, the start that its retry is expected to find.

@@ -108,7 +108,8 @@ func (p *Planner) endPipelineWait(now int64, w *waiter, old *ledgerpb.Task) {
 // fitted the whole time to the deadline need not fit what the backlog, or the earlier stages of its pipeline, leave of it.
 func (p *Planner) replanExpiredTask(now int64, task *ledgerpb.Task, cause lifecycle.Cause) bool {
 	isStage := ledger.HasDependencies(task.Spec) || ledger.ContinuesPipeline(task) || p.dependencies.HasConsumers(task.Id)
-	if ledger.IsAbandoned(task) || task.Epoch > 0 || task.Decision == nil || !profiles.ShortenPlan(p.state, now, task, isStage) {
+	mayShorten := !ledger.IsAbandoned(task) && task.Epoch == 0 && task.Decision != nil
+	if !dropExpiredExtension(now, task) && (!mayShorten || !profiles.ShortenPlan(p.state, now, task, isStage)) {
 		return false
 	}
 	if !ledger.IsBlocked(task) {
