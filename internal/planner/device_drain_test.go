@@ -50,5 +50,28 @@ func TestPlanAllowsForADrainThatIsUnderWay(t *testing.T) {
 
 	task := s.submit("second", 100, minute, minute+10*second, asCritical, func(spec *pb.Spec) { spec.MinPower = spec.Power })
 
-	require.ExpectedFailure(t, "device-drain-delays-start", s.checkCoversDrain(task))
+	require.NoError(t, s.checkCoversDrain(task))
+}
+
+func TestPlanAllowsOnlyForTheRestOfADrain(t *testing.T) {
+	for delay, expectedLoss := range map[int64]int64{3 * second: second, 5 * second: 0} {
+		s := newShardWithDeviceJob(t)
+		s.submit("first", wholeCellWatts-100, minute, minute+10*second, asCritical)
+		s.advance(delay)
+
+		task := s.submit("second", 100, minute, hour, asCritical)
+
+		expectEqual(t, "reserved time", lifecycle.GetReservationEnd(task)-s.now, minute+lifecycle.ProfilePadding+expectedLoss)
+	}
+}
+
+func TestNoDrainMakesAWindowMissItsDeadline(t *testing.T) {
+	for slack, isExpectedToStart := range map[int64]bool{2 * second: false, 10 * second: true} {
+		s := newShardWithDeviceJob(t)
+		s.submit("window", 1000, minute, second+minute+slack, asCritical, startingAt(s.now+second))
+
+		task := s.submit("urgent", 800, minute, minute+6*second, asCritical)
+
+		expectEqual(t, fmt.Sprint("start beside a window with slack=", slack), task.StartedAt != 0, isExpectedToStart)
+	}
 }

@@ -177,7 +177,11 @@ func (p *Planner) fitProfile(now int64, task *ledgerpb.Task, cell *cellEntry, de
 // own reservation there. It is valid until the next call.
 func (p *Planner) fitDemand(now int64, task *ledgerpb.Task, cell *cellEntry, demand *timeline.Demand) ([]timeline.Grant, bool) {
 	p.committer.AddCost(1)
-	profile, found := p.fitAroundDrains(cell, p.getBudget(now, task, cell), demand, p.scratch.profile)
+	budget := p.getBudget(now, task, cell)
+	profile, found := p.fitAroundDrains(cell, budget, demand, p.scratch.profile)
+	if found && cell.ReservedDevices > 0 {
+		demand, profile, found = p.addDeviceDrainLoss(now, task, cell, budget, demand, profile)
+	}
 	if found && yieldsToShortenedJobs(now, task, cell, profile[0].Start) {
 		later := *demand
 		later.Start = profile[0].Start
@@ -189,6 +193,21 @@ func (p *Planner) fitDemand(now int64, task *ledgerpb.Task, cell *cellEntry, dem
 	}
 	_, isOccupied := p.checkOccupancy(now, task, cell, demand.GetOccupation(profile))
 	return profile, !isOccupied
+}
+
+// addDeviceDrainLoss returns a copy of demand with the work that profile, its fit in budget, loses to the drains of the cell's devices, and a fit of that.
+// If there is none, only a started task that nothing covers keeps profile, since that is all that it can get.
+func (p *Planner) addDeviceDrainLoss(now int64, task *ledgerpb.Task, cell *cellEntry, budget *timeline.Timeline, demand *timeline.Demand, profile []timeline.Grant) (*timeline.Demand, []timeline.Grant, bool) {
+	loss := preemption.ListDrains(now, cell.Cell, task).EstimateLoss(now, cell.Cell, task, profile, budget, false)
+	if loss == 0 {
+		return demand, profile, true
+	}
+	longer := *demand
+	longer.Work += loss
+	if longerProfile, found := p.fitAroundDrains(cell, budget, &longer, nil); found {
+		return &longer, longerProfile, true
+	}
+	return demand, profile, ledger.IsStarted(task) && lifecycle.ComputeUncoveredWork(task) > 0
 }
 
 // FindPlacement returns a placement for remainingWork of task that starts at or

@@ -75,8 +75,12 @@ func (c *Plan) AddTask(task *ledgerpb.Task, earliestStart int64, rank ledgerpb.R
 		c.budget.AddGrant(c.IncomingOccupation)
 		c.budget.AddProfile(c.Incoming)
 		if c.resolveOvercommit() {
-			loss := c.estimateDrainLoss(task)
+			drains := c.listDrains()
+			loss := drains.EstimateLoss(c.now, c.Cell, task, c.Incoming, &c.budget, true)
 			if loss <= drainLoss {
+				if c.delaysOthersByDrains(drains) {
+					return false
+				}
 				c.countEvictions()
 				c.host.AddStopReserve(c.now, task, &c.budget, &demand, c.Incoming)
 				return c.droppedPeerWork <= c.estimatePreservedWork(task)
