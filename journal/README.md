@@ -349,7 +349,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | An update suspended a job on lent power | [bug-critical-update-suspends-borrower](bug-critical-update-suspends-borrower.md) |
 | An eviction went on for a task that had left or lost its rank | [bug-eviction-outlives-its-cause](bug-eviction-outlives-its-cause.md) |
 | A renewed window preempted jobs for a start that it did not take | [bug-window-preempts-again](bug-window-preempts-again.md) |
-| A critical task seemed to be rejected behind lower ranks | [bug-critical-task-loses-to-lower-rank](bug-critical-task-loses-to-lower-rank.md) |
+| A requeued critical task was rejected behind lower ranks | [bug-critical-task-loses-to-lower-rank](bug-critical-task-loses-to-lower-rank.md) |
 | A call from before the stop signal used up the grace period | [bug-call-uses-up-grace-period](bug-call-uses-up-grace-period.md) |
 | An overrun lost its quota and its work near a gap | [bug-gap-evicts-overrun-unsaved](bug-gap-evicts-overrun-unsaved.md) |
 | A lease that begins shortly before a window has no time to save | [bug-short-lease-loses-work](bug-short-lease-loses-work.md) |

@@ -37,6 +37,7 @@ And a cell first offered it only to unlikely tasks, but the recent rate of start
 | `mission` | 0.840 | 0.841 | 0.20 | 0.21 |
 
 In `pipelines` a task has 2.9 decisions instead of 2.7, and the most of one task rose from 14 to 94. A busy planner adds only a screened search for each retry of an urgent task.
+The first version read every task of a cell at each visit, which raised the ticks of `BenchmarkFleet/wave` from 1.8 or 2.1% of a core to 3.6 or 4.0%. A visit now looks only at slowed jobs and at the index of a recent search, and they take 1.8%. The table is from before that change.
 
 **Tests.** `TestUrgentTaskPostponesAJobWithSlackInALongBacklog`, and those of `slack_starts_test.go`. The jobs of `TestLargeTaskIsPlacedBeforeTheHorizonOpens` now have less slack, since its controls would otherwise start by this rule.
 

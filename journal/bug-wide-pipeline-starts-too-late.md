@@ -13,11 +13,11 @@ The planner alone ran 100 sets for each row and each deadline, which was 1.3 or 
 | --- | --- | --- |
 | Nothing | 0, 0 | 0, 0 |
 | 40 jobs of 5 s for each cell | 1, 0 | 2, 0 |
-| Jobs of 2 minutes that fill every cell | 69, 41 | 0, 0 |
+| Jobs of 2 minutes that fill every cell | 69, 41 | 1, 1 |
 | The same, with a long backlog | 100, 99 | 1, 0 |
 | Another tenant's backlog, of 10 minutes each | 78, 50 | 1, 0 |
 | A backlog of an hour each | 100, 100 | 1, 0 |
 
-In the two remaining sets that were traced, admission rejected the third of three pipelines whole, because the other two had kept it waiting for half of its slack.
+In two of the remaining sets, which were traced, admission rejected the third of three pipelines whole, because the other two had kept it waiting for half of its slack.
 
 **Tests.** `TestWidePipelinePostponesJobsWithSlackInTimeForAllOfItsRounds`, `TestPipelinesOfWideLevelsFinishInABacklogWithSlack` and `TestPostponedProducerResumesBeforeJobsWithAmpleSlack`.

@@ -13,6 +13,10 @@ An independent test of the planner, and reviews of its fixes, left these suspici
 | An updated deadline leaves a count in the margins; a cordon does not abort a move to its cell | The code already handles both. | |
 | A cut commits before the report of a job's end, and rejects the task | It did, and has [its own entry](bug-cut-overtakes-job-end.md). | |
 | The estimate of a retry that avoids the free cells is too late | It is: the estimated start was the latest possible one, and the task started after 10 minutes. Unchanged, since an estimate is no promise. | |
+| A critical task was rejected while it ran under its reservation | Two of about 400 tasks lost time that way under contention on real processes. In a second run that logged every delayed grant, each wait of over a second was [the drain of a device](bug-device-drain-starves-successor.md#later-plans). | Those of that entry |
+| A reserved window starts on a draining cell | Only if a maintenance drains it, and the window was reserved before. That is documented, and the job is planned around the maintenance. Read in the code. | |
+| A task that waits with `LEDGER_RESTORED` has a false estimate | It has none: no cell has returned when the restore decides. Its message called the last feasible window an estimate, and no longer does. | `convert.TestDecisionOfARestoreClaimsNoEstimate` |
+| Tasks are rejected within 3 s of a deadline that they could meet | Those that were traced had overrun, and were waiting for power again. No task waits in its last 3 s, so that its rejection survives a failover; [a later start was tried](weak-workloads.md). Unchanged. | |
 
 The size of `ListDecisions` after a commit loop was not measured, because that loop is fixed.
 

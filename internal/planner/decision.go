@@ -7,6 +7,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/preemption"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
@@ -33,9 +34,10 @@ func (p *Planner) findBlockingCause(now int64, task *ledgerpb.Task, cell *cellEn
 	if cause, isLeased := p.findLeasedResource(now, task, cell, requested); isLeased {
 		return cause
 	}
-	// The load is free, but perhaps not with the headroom, the transfers or the margins on top.
+	// The load is free, but perhaps not with the headroom, the drains of devices, the transfers or the margins on top.
 	demand := p.newCellDemand(now, task, cell)
-	free := budget.MinimumFree(start, spec.Deadline).Minus(demand.Headroom)
+	withheld, _ := preemption.ListDrains(now, cell.Cell, task).SumLoad(start)
+	free := budget.MinimumFree(start, spec.Deadline).Minus(demand.Headroom).Minus(withheld)
 	if cause, isShort := lifecycle.ToCause(lifecycle.GetLoad(spec).FindShortfall(free)); isShort {
 		return cause
 	}

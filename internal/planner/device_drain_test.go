@@ -75,3 +75,30 @@ func TestNoDrainMakesAWindowMissItsDeadline(t *testing.T) {
 		expectEqual(t, fmt.Sprint("start beside a window with slack=", slack), task.StartedAt != 0, isExpectedToStart)
 	}
 }
+
+func TestTaskWithoutSlackForADrainThatIsUnderWayWaitsForPower(t *testing.T) {
+	s := newShardWithDeviceJob(t)
+	s.submit("first", wholeCellWatts-100, minute, minute+10*second, asCritical, withoutSuspension)
+
+	s.submit("second", 100, minute, minute+3500, asCritical)
+
+	expectEqual(t, "available", s.expectDecision("second", deferred, "INSUFFICIENT_POWER").Available, 50*watt)
+}
+
+func TestExtensionOfAJobWithDevicesEndsADrainBeforeAWindow(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.equipCell("p0-c0", 1, nil)
+	s.hasManualExits = true
+	owner := s.submit("owner", 500, minute, hour, withDevices(1000), func(spec *pb.Spec) { spec.MaxDuration = 10 * minute })
+	start := s.submit("window", wholeCellWatts, minute, 140*second+second, asCritical, startingAt(s.now+80*second)).Reservation[0].Start
+	s.advance(minute)
+
+	s.execute(s.newProgressCommand(owner, ledger.ComputeTotalWork(owner)))
+
+	expectEqual(t, "whether the job is extended", s.tasks["owner"].ExtraWork > 0, true)
+	var violation error
+	if lead := start - s.tasks["owner"].Reservation[0].End; lead < ledger.MaxDeviceDrainTime {
+		violation = fmt.Errorf("the job is suspended %d ms before the window, expected the time of its drain", lead)
+	}
+	require.ExpectedFailure(t, "device-drain-delays-start", violation)
+}

@@ -153,6 +153,8 @@ func (c *Cell) enforceLimits() {
 			// Increases wait, so that a new job does not displace one that runs.
 			presentGrants = capGrants(jobs, grants, presentLimit, len(b.drains) > 0)
 			b.wakeAt = c.now + heatPollInterval
+			// Reception must not keep the heat that a drain leaves to the waiting jobs.
+			jobHeat = min(limit.heat, jobHeat+c.sumDrains().heat)
 		}
 		c.applyGrants(jobs, presentGrants)
 		for index, j := range jobs {

@@ -33,12 +33,16 @@ func (c *Cell) subtractDrains(limit load) load {
 		return limit
 	}
 	var kept load
-	remaining := limit
+	remaining := limit.subtract(c.sumDrains())
 	for _, j := range c.jobs.all {
 		kept = kept.add(load{min(j.granted.power, j.demand.power), min(j.granted.heat, j.demand.heat)})
 	}
-	for _, drain := range b.drains {
-		remaining = remaining.subtract(drain.load)
-	}
 	return load{min(limit.power, max(kept.power, remaining.power)), min(limit.heat, max(kept.heat, remaining.heat))}
+}
+
+func (c *Cell) sumDrains() (total load) {
+	for _, drain := range c.budget.drains {
+		total = total.add(drain.load)
+	}
+	return total
 }

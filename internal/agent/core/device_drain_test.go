@@ -35,3 +35,18 @@ func TestSuccessorGetsThePowerThatADrainLeaves(t *testing.T) {
 		h.expectPower(1_000 * watt)
 	}
 }
+
+func TestReceptionLeavesTheHeatOfADrain(t *testing.T) {
+	owner, successor := newTask(1, 800*watt, hour), newTask(2, 700*watt, hour)
+	owner.Spec.Resources, successor.Spec.MinPower = &pb.DeviceRequest{Kind: "gpu", Thousandths: ledger.WholeDevice}, 700*watt
+	owner.Reservation[0].End, successor.Reservation[0].Start = 10*second, 10*second
+	cell := &pb.Cell{Name: self, Agent: &pb.Agent{Devices: &pb.Devices{Kind: "gpu", Count: 1, Power: 200 * watt}}}
+	h := newHarness(t, cell, owner, successor)
+	h.cell.SetPortLimit(linkRate)
+
+	h.elapse(10 * second)
+
+	if h.expectPower(0); h.cell.GetFreeHeat() != 100*watt {
+		t.Errorf("free heat = %d, expected what the successor and the drain leave", h.cell.GetFreeHeat())
+	}
+}

@@ -186,7 +186,7 @@ func TestWindowAfterAMaintenanceDoesNotStartOnALostCell(t *testing.T) {
 
 func TestPreemptionFollowsNeedAndRank(t *testing.T) {
 	require.NoError(t, Run(WorkloadContention, 91001503, nil).Err)
-	requireKnownViolation(t, WorkloadSaves, 91000005, "critical-task-loses-to-lower-rank", "only lower ranks held what a critical task needed")
+	require.NoError(t, Run(WorkloadSaves, 91000005, nil).Err)
 }
 
 func TestSeedReplaysExactly(t *testing.T) {

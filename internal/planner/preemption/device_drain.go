@@ -71,7 +71,7 @@ func (d Drains) EstimateLoss(now int64, cell *ledger.Cell, task *ledgerpb.Task, 
 			keptPower = previous.Load.Power
 		}
 		previous = grant
-		withheld, end := d.sumLoad(grant.Start)
+		withheld, end := d.SumLoad(grant.Start)
 		if withheld.Power == 0 || keptPower >= grant.Load.Power {
 			continue
 		}
@@ -88,8 +88,8 @@ func (d Drains) EstimateLoss(now int64, cell *ledger.Cell, task *ledgerpb.Task, 
 	return work
 }
 
-// sumLoad returns the load of the drains that are under way at time, and when the last of them ends.
-func (d Drains) sumLoad(time int64) (load timeline.Load, end int64) {
+// SumLoad returns the load of the drains that are under way at time, and when the last of them ends.
+func (d Drains) SumLoad(time int64) (load timeline.Load, end int64) {
 	for _, drain := range d {
 		if drain.Start <= time && time < drain.End {
 			load, end = load.Plus(drain.Load), max(end, drain.End)

@@ -226,3 +226,10 @@ func BenchmarkConvertSubmission(b *testing.B) {
 		ToAPITaskWithoutSpec(task, 1)
 	}
 }
+
+func TestDecisionOfARestoreClaimsNoEstimate(t *testing.T) {
+	decision := &ledgerpb.Decision{Outcome: umbrav1.Outcome_OUTCOME_DEFERRED, Reason: umbrav1.ReasonCode_REASON_CODE_LEDGER_RESTORED}
+	if message := describeReason(decision); !strings.HasSuffix(message, "may start long before its window") {
+		t.Errorf("message = %q, expected it to say that the window is no estimate", message)
+	}
+}

@@ -131,6 +131,9 @@ func describeReason(decision *ledgerpb.Decision) string {
 		clauses = append(clauses, "the task is waitlisted, and is unlikely to run before its deadline")
 	case isDeferred && decision.Reason == umbrav1.ReasonCode_REASON_CODE_ADMISSION_PAUSED:
 		clauses = append(clauses, "the task is waitlisted, and its window is the last one that meets the deadline")
+	case isDeferred && decision.Reason == umbrav1.ReasonCode_REASON_CODE_LEDGER_RESTORED:
+		// No cell has returned when a restore decides, so there is no basis for an estimate.
+		clauses = append(clauses, "the task is waitlisted, and may start long before its window")
 	case isDeferred:
 		clauses = append(clauses, "the task is waitlisted, and its window is an estimate")
 	}
