@@ -19,6 +19,7 @@ The first sweep of this lost two acknowledged results (seeds 113000636 and 11300
 The next sweep lost a checkpoint whose own cell and one holder were rolled back (seed 113011988). A single copy on another cell than the job's shows that there were more, so it is committed.
 So is a single copy while only two cells are in service, since an acknowledgement may then have needed no more (seed 113017703).
 Seeds 113016763 and 113017578 rejected a stage with such a result, because a dependency whose failure it had tolerated ran again. The finish now unblocks a stage for its collection, as it does for its resume point.
+In seed 113046322 the task had been requeued after the backup. Its cell offered the result before its inventory showed that, and dropped it at the refusal. Such an offer now stays open until the inventory.
 
 **What a restore still commits with fewer than three copies** may have been acknowledged: a version that a holder has marked, one with two copies, or one whose other disks may have been lost. Its outputs may have been read, so no rule can withhold them.
 
@@ -26,5 +27,5 @@ Seeds 113016763 and 113017578 rejected a stage with such a result, because a dep
 
 **Cost.** The adoption waits for those transfers. If they fail, the outputs commit after `finish`.
 
-**Tests.** `TestRestoreCopiesTheResultOfAStageBeforeItSucceeds`, `TestRestoreCollectsTheResultOfAStageThatItCouldNotCopy`, `TestRestoreCommitsTheFirstOutputsOfAJobOnlyWithTheirCopies`, `TestRestoreCommitsTheLastCopyOfAFirstCheckpointThatItsCellHasLost`, `TestRestoreCommitsASingleCopyIfOnlyTwoCellsAreInService`, `TestRestoreCollectsTheUncopiedResultOfAStageThatHasToleratedAFailure`, `TestCopyThatARestoreRequestsShowsNoSuccessOfAProducer` and `TestRestoreKeepsAResultThatACellHasStoredAgainWithOneCopy`.
+**Tests.** `TestRestoreCopiesTheResultOfAStageBeforeItSucceeds`, `TestRestoreCollectsTheResultOfAStageThatItCouldNotCopy`, `TestRestoreCommitsTheFirstOutputsOfAJobOnlyWithTheirCopies`, `TestRestoreCommitsTheLastCopyOfAFirstCheckpointThatItsCellHasLost`, `TestRestoreCommitsASingleCopyIfOnlyTwoCellsAreInService`, `TestRestoreCollectsTheUncopiedResultOfAStageThatHasToleratedAFailure`, `TestCellKeepsTheResultOfAFinishedTaskUntilItsInventory`, `TestCopyThatARestoreRequestsShowsNoSuccessOfAProducer` and `TestRestoreKeepsAResultThatACellHasStoredAgainWithOneCopy`.
 Twelve other tests now answer the repeated request for an inventory, with the same assertions.

@@ -76,15 +76,19 @@ func (p *Planner) recordJobEnd(now int64, cellName string, report *ledgerpb.JobE
 	p.fenceLostInstance(now, cellName, report.Instance)
 	p.liveness.CollectResult(now, cellName, report.Instance)
 	// A restore, or the failure of the other cell with the result, may yet make the task collect this one.
-	if task := p.state.Task(report.Instance.GetTaskId()); p.state.MayAdoptData(task) && ledger.MayCollect(task, cellName, report.Instance.Epoch) ||
-		ledger.GetDispatch(task).GetResultHolder() == cellName {
-		return commit.Refuse(ledgerpb.Refusal_REFUSAL_CONFLICT, "task %d may need the result of cell %q later", task.GetId(), cellName)
+	id := report.Instance.GetTaskId()
+	task := p.state.Task(id)
+	// The cell's inventory may show that a finished task was requeued.
+	mayReopen := task == nil && p.state.PredatesRestore(id) && p.state.Cell(cellName) != nil &&
+		p.state.Cell(cellName).Record.Reconciliation == ledgerpb.Reconciliation_RECONCILIATION_INVENTORY_DUE
+	if mayReopen || p.state.MayAdoptData(task) && ledger.MayCollect(task, cellName, report.Instance.Epoch) || ledger.GetDispatch(task).GetResultHolder() == cellName {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_CONFLICT, "task %d may need the result of cell %q later", id, cellName)
 	}
 	old, refusal := p.committer.FindInstance(cellName, report.Instance)
 	if refusal != nil || ledger.HasJobExited(old) {
 		return cmp.Or(refusal, commit.EmptyResult)
 	}
-	task := lifecycle.CopyTask(old)
+	task = lifecycle.CopyTask(old)
 	lifecycle.RecordJobEnd(now, task)
 	return p.committer.CommitResult(p.committer.NewTransaction(now, task), commit.EmptyResult)
 }

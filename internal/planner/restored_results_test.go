@@ -480,3 +480,11 @@ func TestRestoreCommitsASingleCopyIfOnlyTwoCellsAreInService(t *testing.T) {
 
 	expectEqual(t, "committed outputs", s.tasks["job"].Checkpoint.GetOutputCount(), 1)
 }
+
+func TestCellKeepsTheResultOfAFinishedTaskUntilItsInventory(t *testing.T) {
+	s, producer, _ := newRestoredPipeline(t)
+
+	expectEqual(t, "refusal before the inventory", s.offerResult(restoredCells[0], producer.Id, producer.Epoch+1), pb.Refusal_REFUSAL_CONFLICT)
+	s.sendInventory(restoredCells[0], &pb.InventoryReport{})
+	expectEqual(t, "refusal after it", s.offerResult(restoredCells[0], producer.Id, producer.Epoch+1), pb.Refusal_REFUSAL_STALE_EPOCH)
+}
