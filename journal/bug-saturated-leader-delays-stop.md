@@ -13,8 +13,7 @@ All reports shared one list, which had up to 98,000 behind a saturated loop. The
 | Serve a `StopReport` first | Not built. It would overtake its cell's contact report and inventory. Taking the cell's earlier reports along gains nothing when every cell has a stop. |
 | Defer the task once its connected cell has not answered for 2 s | Kept. The instance stays, so a late result still counts. It costs a further decision only for a late answer. |
 | Run that deferral from the task's deadline timer too | Kept. As a retry, it waited behind every overdue one. After an outage of 35 s on 640 cells there were 227 violations; the one that was traced had its deadline 79 s away. That this was their cause is an inference from the source. |
-
-**Still open** within 30 s of the deadline. A deferral must end in a rejection 3 s before the deadline, whatever the cell may still report, and a result comes before a timely decision.
+| Within 30 s of the deadline, decide `ACCEPTED_WITH_CHANGES` with a suspension instead | Kept. A deferral must end in a rejection 3 s before the deadline, whatever the cell may still report, but an acceptance need not. A job that had in fact finished keeps that decision. It was shown on real processes with a paused agent, and not again on 640 cells. |
 
 **Tests.** `TestStoppedJobIsDecidedAlthoughItsReportWaitsInTheQueue`, `TestStoppedJobIsDecidedAheadOfOverdueRetries`, `TestDeferralOfAStoppedJobKeepsItsLateResult`, `TestBacklogOfOneCellDelaysOnlyItsOwnReports` and `TestLateReportsGetMostOfTheLoop`.
-`TestStoppedJobNearItsDeadlineIsDecidedAlthoughItsReportWaits` is the expected failure.
+`TestStoppedJobNearItsDeadlineIsDecidedAlthoughItsReportWaits` has the last row.

@@ -18,7 +18,7 @@ Older logs lack the transaction's flag `checks_decisions`, and replay unchecked.
 
 **Not chosen.** Deferring a job whose work counts as done would reject it without awaiting the exit that is probably in transit. It stays accepted, with a suspension.
 
-**The run on 640 cells** was not kept, so its cause stays unknown. A starved host lengthens the padding, which makes the last row likelier. The other candidate is `saturated-leader-delays-stop`, which this rule exempts and which stays open.
+**The run on 640 cells** was not kept, so its cause stays unknown. A starved host lengthens the padding, which makes the last row likelier. The other candidate is `saturated-leader-delays-stop`, which this rule exempts.
 
 **Test.** `TestDroppedJobGetsADecisionAlthoughItsWorkCountsAsDone`, `TestAcceptanceListsAReservationThatEndsBeforeTheWork`, `TestSuspendedJobThatResumesThrottledListsItsPower` and the tests of [the other half](bug-deferral-has-false-reason.md).
 Without the fix, the simulation's own rule fails 40 seeds of the quick sets of the fleet and contention workloads.

@@ -12,6 +12,7 @@ Tasks of 900 W and more finish 0.31 of their work in `wave --false-power`, and 0
 | After half of its slack, and may then postpone others | 0.311, 0.888 | 0.485, 0.908 |
 
 No gain exceeds the variation between runs. So the time of the reservation is not what they lack. Presumably no cell has such a window before their deadlines, unless started work is dropped.
+Taking the power of [jobs with ample slack](bug-urgent-task-waits-behind-slack.md) did not help either: their share went from 0.55 to 0.56 in the wave, and from 0.57 to 0.54 in the stampede.
 `TestLargeTasksFinishAsOftenAsSmallOnesInOverload` is the expected failure.
 
 ## A window lacks unpacked storage

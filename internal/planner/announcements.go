@@ -31,7 +31,7 @@ func (p *Planner) announceChanges(transaction *ledgerpb.Transaction) {
 			task.Decision.Version, task.Decision.Verdict = previous.Version, previous.Verdict
 		}
 		if lifecycle.GetReservationEnd(task) <= now {
-			keepAcceptance(now, old, task.Decision)
+			keepAcceptance(now, old, task.Decision, lifecycle.GetReservationEnd(old))
 		}
 	}
 }
@@ -48,10 +48,10 @@ func findChangeCause(old, task *ledgerpb.Task) lifecycle.Cause {
 	return cause.OrElse(lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_REBALANCED})
 }
 
-// keepAcceptance makes decision, a new deferral of a job that has lost the whole profile of old, an acceptance with a suspension.
+// keepAcceptance makes decision, a new deferral of a job that has lost the whole profile of old, an acceptance with a suspension until end.
 // Whatever took the profile has not deferred the job, since it is expected to exit, to leave with its save, or to be moved or rejected at once.
-func keepAcceptance(now int64, old *ledgerpb.Task, decision *ledgerpb.Decision) {
+func keepAcceptance(now int64, old *ledgerpb.Task, decision *ledgerpb.Decision, end int64) {
 	decision.Outcome, decision.WindowStart = umbrav1.Outcome_OUTCOME_ACCEPTED_WITH_CHANGES, old.Decision.WindowStart
 	decision.WindowEnd = max(now, decision.WindowStart)
-	decision.Changes = []*ledgerpb.DecisionChange{{Kind: umbrav1.ChangeKind_CHANGE_KIND_PLANNED_SUSPENSION, Granted: lifecycle.GetReservationEnd(old) - now}}
+	decision.Changes = []*ledgerpb.DecisionChange{{Kind: umbrav1.ChangeKind_CHANGE_KIND_PLANNED_SUSPENSION, Granted: end - now}}
 }

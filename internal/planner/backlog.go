@@ -188,7 +188,7 @@ func (b *backlog) planDeadlineTimer(w *waiter, task *ledgerpb.Task) int64 {
 		expiry = deadline - lifecycle.RejectionMargin
 	}
 	switch {
-	case mayDeferStop(task.WorkTime+stopAnswerTimeout, task):
+	case awaitsStopDecision(task.WorkTime+stopAnswerTimeout, task):
 		return task.WorkTime + stopAnswerTimeout // A retry could wait behind all others.
 	case w.reservedCell != nil:
 		return task.Reservation[0].Start - lifecycle.StartLead
@@ -318,9 +318,9 @@ func (p *Planner) serveDeadlineTimers(now int64) {
 			p.startAdvanceReservation(now, task)
 		case lifecycle.IsAwaitingApproval(task):
 			lifecycle.RejectTask(now, task, lifecycle.GetCause(task).WithReason(umbrav1.ReasonCode_REASON_CODE_APPROVAL_EXPIRED))
-		case mayDeferStop(w.deadlineTimer.getKey(), task):
+		case awaitsStopDecision(w.deadlineTimer.getKey(), task):
 			p.setDeadlineTimer(w, task.Spec.Deadline-lifecycle.RejectionMargin)
-			p.deferStoppedTask(now, w, p.state.Task(w.id))
+			p.decideUnansweredStop(now, w, p.state.Task(w.id))
 			continue
 		case ledger.IsStopping(task) && !lifecycle.IsConnected(p.state, task.Cell):
 			p.rejectExpired(now, task, preemption.GetClaim(task).Report)

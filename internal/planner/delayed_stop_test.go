@@ -52,8 +52,16 @@ func TestDeferralOfAStoppedJobKeepsItsLateResult(t *testing.T) {
 }
 
 func TestStoppedJobNearItsDeadlineIsDecidedAlthoughItsReportWaits(t *testing.T) {
-	_, _, violation := stopWithoutAnswer(t, 5*second)
-	require.ExpectedFailure(t, "saturated-leader-delays-stop", violation)
+	d, id, violation := stopWithoutAnswer(t, 5*second)
+	require.NoError(t, violation)
+	decision := d.state.Task(id).Decision
+
+	d.advance(25 * second)
+	d.report(&pb.Report{Cell: "p0-c0", Kind: &pb.Report_JobEnd{JobEnd: &pb.JobEndReport{Instance: &pb.Instance{TaskId: id, Epoch: 1}}}}, pb.Refusal_REFUSAL_NONE)
+
+	if task := d.state.Task(id); !ledger.HasJobExited(task) || task.Decision.Version != decision.Version || len(decision.Changes) != 1 {
+		t.Errorf("task = %v, expected one decision with a suspension, and its result to count after the deadline", task)
+	}
 }
 
 func TestStoppedJobIsDecidedAheadOfOverdueRetries(t *testing.T) {

@@ -33,27 +33,34 @@ func (p *Planner) completeStop(now int64, cellName string, report *ledgerpb.Stop
 // gapReportDelay is the milliseconds allowed from a planned contact to the reports of its cells.
 const gapReportDelay = 1_000
 
-// A task whose connected cell has not answered a stop within stopAnswerTimeout is deferred meanwhile, since its slowdown needs a decision
-// however long the leader's queue is. A deferral ends in a rejection that awaits no report, so the deadline must be minDeferredStopSlack away. Both are milliseconds.
+// A task whose connected cell has not answered a stop within stopAnswerTimeout is decided meanwhile, since its slowdown needs a decision however long the leader's queue is.
+// A deferral ends in a rejection that awaits no report, so unless the deadline is minDeferredStopSlack away, the task stays accepted, with a suspension. Both are milliseconds.
 const (
 	stopAnswerTimeout    = 2_000
 	minDeferredStopSlack = 30_000
 )
 
-// mayDeferStop reports whether task has a pending stop and no decision for it, and could be deferred at the given time.
-func mayDeferStop(time int64, task *ledgerpb.Task) bool {
-	return ledger.IsStopping(task) && ledger.IsAccepting(task.Decision.Outcome) && time+minDeferredStopSlack <= task.Spec.Deadline
+// awaitsStopDecision reports whether task has a pending stop, and is due for a decision at the given time unless its cell answers.
+func awaitsStopDecision(time int64, task *ledgerpb.Task) bool {
+	if !ledger.IsStopping(task) || !ledger.IsAccepting(task.Decision.Outcome) {
+		return false
+	}
+	return time+minDeferredStopSlack <= task.Spec.Deadline ||
+		time < task.Spec.Deadline-lifecycle.RejectionMargin && task.Decision.DecidedAt < task.WorkTime+stopAnswerTimeout
 }
 
-// deferStoppedTask reports whether it has committed or scheduled the deferral of old, which has a pending stop.
-func (p *Planner) deferStoppedTask(now int64, w *waiter, old *ledgerpb.Task) bool {
-	if !mayDeferStop(now, old) || !lifecycle.IsConnected(p.state, old.Cell) {
+// decideUnansweredStop reports whether it has committed or scheduled a decision for old, which has a pending stop.
+func (p *Planner) decideUnansweredStop(now int64, w *waiter, old *ledgerpb.Task) bool {
+	if !awaitsStopDecision(now, old) || !lifecycle.IsConnected(p.state, old.Cell) {
 		return false
 	}
 	p.setRetry(w, now+minRetryDelay)
 	if now >= old.WorkTime+stopAnswerTimeout {
 		task := lifecycle.CopyTask(old)
 		lifecycle.DecideTask(now, task, preemption.GetClaim(old).Report)
+		if now+minDeferredStopSlack > task.Spec.Deadline {
+			keepAcceptance(now, old, task.Decision, task.Spec.Deadline)
+		}
 		_ = p.committer.CommitTasks(now, task)
 	}
 	return true
@@ -63,7 +70,7 @@ func (p *Planner) deferStoppedTask(now int64, w *waiter, old *ledgerpb.Task) boo
 // The delay of the next attempt grows with the age of the stop, and halves toward the latest restart.
 // In a planned gap the job may have saved or finished, so the task first awaits a contact within half of its slack.
 func (p *Planner) retryStoppedTask(now int64, w *waiter, old *ledgerpb.Task) {
-	if p.deferStoppedTask(now, w, old) {
+	if p.decideUnansweredStop(now, w, old) {
 		return
 	}
 	task := lifecycle.CopyTask(old)
