@@ -23,3 +23,6 @@ A first version deleted the copies when the job resumed. That would have damaged
 
 **Tests.** `TestJobKeepsTheFilesThatItHasRemoved`, over one save and two moves, replaces the expected failure. Two tests that used a removed file to make saves fail now use one that exceeds half of their `state`.
 On real processes, two jobs, one of them with a secret, kept 22 such files through checkpoints every 2 s, two drains each and a kill of every agent, and gave the result of a run outside Umbra.
+
+A trial of 15 further cases, as root and as an ordinary user, found that the latter could not restore a job that had made its state directory read-only: `TestRemovedFilesAreStagedInAReadOnlyDirectory`.
+A save still fails, safely, for a removed symlink that the job holds with `O_PATH`, and without root for a removed file that its owner cannot read.

@@ -49,7 +49,12 @@ func (i *image) stageRemovedFiles(workingDirectory string) error {
 	if _, err := os.Lstat(source); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	return errors.Join(filetree.Remove(target), os.Rename(source, target))
+	info, err := os.Stat(workingDirectory)
+	if err != nil {
+		return err
+	}
+	// The job may have made its directory read-only.
+	return errors.Join(os.Chmod(workingDirectory, 0o700), filetree.Remove(target), os.Rename(source, target), os.Chmod(workingDirectory, info.Mode()))
 }
 
 func copySparseFile(sourcePath, targetPath string) (err error) {

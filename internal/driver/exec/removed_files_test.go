@@ -83,3 +83,18 @@ func TestJobKeepsTheFilesThatItHasRemoved(t *testing.T) {
 
 	require.NoError(t, j.moveAndRelease().checkLastLine("unchanged"))
 }
+
+// Only a user other than root needs the permission.
+func TestRemovedFilesAreStagedInAReadOnlyDirectory(t *testing.T) {
+	i, workingDirectory := &image{directory: t.TempDir()}, t.TempDir()
+	require.NoError(t, os.Mkdir(filepath.Join(i.directory, removedDirectoryName), 0o700))
+	require.NoError(t, os.Chmod(workingDirectory, 0o555))
+	defer func() { require.NoError(t, os.Chmod(workingDirectory, 0o700)) }()
+
+	require.NoError(t, i.stageRemovedFiles(workingDirectory))
+
+	require.Value(os.Stat(filepath.Join(workingDirectory, gvisor.RemovedFilesDirectoryName)))
+	if mode := require.Value(os.Stat(workingDirectory)).Mode().Perm(); mode != 0o555 {
+		t.Errorf("mode = %o, expected the job's 555", mode)
+	}
+}
