@@ -109,6 +109,9 @@ func (p *Planner) planWaiter(now, earliestStart int64, old *ledgerpb.Task, cell 
 	if plan = p.delayPlanForSaves(now, plan, old, level); plan == nil || plan.Incoming[0].Start < earliestStart {
 		return nil
 	}
+	if ledger.HasAdvanceReservation(old) && p.discardsLeasedWork(now, old, cell, plan.Incoming) {
+		return nil // The reconciliation would postpone the window again.
+	}
 	return plan
 }
 

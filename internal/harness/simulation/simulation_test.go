@@ -173,7 +173,7 @@ func TestContendedJobsKeepTheirSaves(t *testing.T) {
 		require.NoError(t, Run(WorkloadContention, seed, nil).Err)
 	}
 	require.NoError(t, Run(WorkloadContention, 112005082, nil).Err)
-	for _, seed := range []uint64{5200757, 101004348, 101011569, 101012618, 102000724, 102002736, 112009634} {
+	for _, seed := range []uint64{5200757, 101004348, 101011569, 101012618, 102000724, 102002736, 112009634, 112100313} {
 		require.NoError(t, Run(WorkloadSaves, seed, nil).Err)
 	}
 	requireKnownViolation(t, WorkloadSaves, 112001827, "contention-loses-save", "save time: epoch 1 on p1-c0 lost 9.75s")
