@@ -195,6 +195,7 @@ These describe the commits that they name.
 | Every figure of 0.2.0 | [measurements-0.2.0](measurements-0.2.0.md) |
 | The runs behind the figures of 0.3.0 | [measurements-0.3.0](measurements-0.3.0.md) |
 | The runs behind the figures of 0.4.0 | [measurements-0.4.0](measurements-0.4.0.md) |
+| The runs behind the figures of 0.5.0 | [measurements-0.5.0](measurements-0.5.0.md) |
 | Whether the tests that the fixes changed are as strict | [review-of-changed-tests](review-of-changed-tests.md) |
 | Whether the checks that were loosened before 0.3.0 may stay | [review-of-loosened-checks](review-of-loosened-checks.md) |
 | Causes of flaky tests | [flaky-tests](flaky-tests.md) |

@@ -8,5 +8,6 @@
 
 **Fix.** The import keeps the previous plan's contact in progress, if that has a planned end and the file has no contact for the present.
 A link without such a plan is unchanged, since nothing says when its contact ends.
+The first version panicked if every row of a platform had the rate 0, and missed a contact before a plan's first step. The tester of the fixes found both.
 
 **Test.** `TestImportKeepsTheContactInProgress`. The tester's script fails without the fix, and passes with it.

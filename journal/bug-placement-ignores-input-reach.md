@@ -12,5 +12,6 @@ An isolated platform that has them is barred only in favor of one that can fetch
 
 **The first fix had two regressions,** which the tester of the fixes found. It applied to moves too, so a job on a failing platform had no target while its input's platform was isolated.
 And it judged the crosslinks by the present, so a task was not dispatched for a gap in which its input's crosslink returned.
+The second took a platform on which a task was still waiting for the input for one that had cached it (`TestWaitingFetchIsNoCachedInput`).
 
 **Tests.** `TestTaskStartsWhereItCanReachItsInputInTime` and `TestJobLeavesAFailingPlatformAlthoughItsInputIsOutOfReach`, and the scripts of both testers.

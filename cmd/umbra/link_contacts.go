@@ -97,7 +97,7 @@ func convertContacts(contacts []contact, now time.Time) []*umbrav1.LinkStep {
 // Without it, the rest of that contact would count as a gap, in which nothing is dispatched.
 func keepPresentContact(previous, next []*umbrav1.LinkStep, now time.Time) []*umbrav1.LinkStep {
 	future := slices.IndexFunc(previous, func(step *umbrav1.LinkStep) bool { return step.Start.AsTime().After(now) })
-	if next[0].BitsPerSecond > 0 || future < 1 || previous[future-1].BitsPerSecond == 0 {
+	if next[0].BitsPerSecond > 0 || len(next) == 1 || future < 0 || future > 0 && previous[future-1].BitsPerSecond == 0 {
 		return next
 	}
 	gap := slices.IndexFunc(previous[future:], func(step *umbrav1.LinkStep) bool { return step.BitsPerSecond == 0 })
@@ -105,5 +105,5 @@ func keepPresentContact(previous, next []*umbrav1.LinkStep, now time.Time) []*um
 		return next
 	}
 	isOverridden := func(step *umbrav1.LinkStep) bool { return !step.Start.AsTime().Before(next[1].Start.AsTime()) }
-	return append(slices.DeleteFunc(slices.Clone(previous[future-1:future+gap+1]), isOverridden), next[1:]...)
+	return append(slices.DeleteFunc(slices.Clone(previous[max(0, future-1):future+gap+1]), isOverridden), next[1:]...)
 }

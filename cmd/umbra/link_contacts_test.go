@@ -49,12 +49,14 @@ func TestImportKeepsTheContactInProgress(t *testing.T) {
 	}
 	later := [][2]int64{{100, 0}, {200, 7}, {300, 0}}
 	for name, test := range map[string]struct{ previous, next, expected [][2]int64 }{
-		"a contact in progress":   {[][2]int64{{50, 5}, {150, 0}, {160, 5}, {170, 0}}, later, [][2]int64{{50, 5}, {150, 0}, {200, 7}, {300, 0}}},
-		"one that meets the next": {[][2]int64{{50, 5}, {250, 0}}, later, [][2]int64{{50, 5}, {200, 7}, {300, 0}}},
-		"one that the file has":   {[][2]int64{{50, 5}, {150, 0}}, [][2]int64{{90, 7}, {120, 0}}, [][2]int64{{90, 7}, {120, 0}}},
-		"one without an end":      {[][2]int64{{50, 5}}, later, later},
-		"a gap":                   {[][2]int64{{50, 0}, {150, 5}, {160, 0}}, later, later},
-		"no plan":                 {nil, later, later},
+		"a contact in progress":     {[][2]int64{{50, 5}, {150, 0}, {160, 5}, {170, 0}}, later, [][2]int64{{50, 5}, {150, 0}, {200, 7}, {300, 0}}},
+		"one that meets the next":   {[][2]int64{{50, 5}, {250, 0}}, later, [][2]int64{{50, 5}, {200, 7}, {300, 0}}},
+		"one that the file has":     {[][2]int64{{50, 5}, {150, 0}}, [][2]int64{{90, 7}, {120, 0}}, [][2]int64{{90, 7}, {120, 0}}},
+		"one without an end":        {[][2]int64{{50, 5}}, later, later},
+		"a gap":                     {[][2]int64{{50, 0}, {150, 5}, {160, 0}}, later, later},
+		"one before the first step": {[][2]int64{{150, 0}, {160, 5}}, later, [][2]int64{{150, 0}, {200, 7}, {300, 0}}},
+		"a file without any rate":   {[][2]int64{{50, 5}, {150, 0}}, later[:1], later[:1]},
+		"no plan":                   {nil, later, later},
 	} {
 		actual := keepPresentContact(toSteps(test.previous), toSteps(test.next), now)
 		if !proto.Equal(&umbrav1.LinkPlan{GroundLink: actual}, &umbrav1.LinkPlan{GroundLink: toSteps(test.expected)}) {

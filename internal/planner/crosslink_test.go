@@ -131,7 +131,7 @@ func (d *dataPlane) submitReader(prepare func()) *pb.Task {
 	}
 	d.changeArtifact(&pb.ArtifactCommand{Kind: &pb.ArtifactCommand_Commit{Commit: commit}}, pb.Refusal_REFUSAL_NONE)
 	spec := ledger.CopyMessage(d.state.Task(d.submitStoppableProgram(hour, false, func(spec *pb.Spec) { spec.Platforms = nil })).Spec)
-	spec.Cells, spec.Inputs = []string{"p1-c1"}, []*pb.Input{{Artifact: "scene", Path: "scene", SizeBytes: 5}}
+	spec.Cells, spec.Inputs = []string{"p1-c1"}, []*pb.Input{{Artifact: "scene", Path: "scene", SizeBytes: 5 << 20}}
 	prepare()
 	return d.execute(&pb.Command{Kind: &pb.Command_Submit{Submit: &pb.SubmitCommand{Tenant: "tenant", RequestId: "reader", Spec: spec}}}, pb.Refusal_REFUSAL_NONE).Task
 }
@@ -168,5 +168,17 @@ func TestJobLeavesAFailingPlatformAlthoughItsInputIsOutOfReach(t *testing.T) {
 
 	if task := d.state.Task(id); !strings.HasPrefix(task.Move.GetTarget(), "p2") {
 		t.Errorf("task = %v, expected a move to p2", task)
+	}
+}
+
+func TestWaitingFetchIsNoCachedInput(t *testing.T) {
+	d := newDataPlane(t, 3, 3)
+	spec := ledger.CopyMessage(d.submitReader(func() { d.planCrosslinkGap("p0", 30*minute) }).Spec)
+	spec.Deadline = d.now + 10*minute
+
+	task := d.execute(&pb.Command{Kind: &pb.Command_Submit{Submit: &pb.SubmitCommand{Tenant: "tenant", RequestId: "urgent", Spec: spec}}}, pb.Refusal_REFUSAL_NONE).Task
+
+	if !ledger.IsStarted(task) || isOffP0(task.Cell) {
+		t.Errorf("the task has status %v on cell %q, expected a start on p0", task.Status, task.Cell)
 	}
 }

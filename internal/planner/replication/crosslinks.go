@@ -30,7 +30,11 @@ func (h *crosslinkHealth) recordFailure(now int64, peer *Platform) {
 
 // IsIsolated reports whether the platform's crosslink is down, by its failed copies or by its plan.
 func (d *Platform) IsIsolated(now int64) bool {
-	return now < d.crosslink.isolatedUntil || ledger.FindLinkRate(d.Cells[0].GetLinkPlan().GetCrosslink(), now) == 0
+	return now < d.crosslink.isolatedUntil || d.plansCrosslinkGap(now)
+}
+
+func (d *Platform) plansCrosslinkGap(at int64) bool {
+	return ledger.FindLinkRate(d.Cells[0].GetLinkPlan().GetCrosslink(), at) == 0
 }
 
 // maxContactSearchCount bounds the contacts of a sender in which computeCrosslinkCost looks for one of the receiver.
@@ -86,19 +90,21 @@ func (m *Manager) recordLinkSuccess(holders []string) {
 
 // lacksInput reports whether one of the task's first inputs has copies, none of which the cells of platform can fetch. isCutOff says whose crosslink is down.
 func (m *Manager) lacksInput(task *ledgerpb.Task, platform *Platform, isCutOff func(*Platform) bool) bool {
-	isInReach := func(replica *ledgerpb.Replica) bool {
-		if !m.state.HasCopy(replica) {
-			return false
-		}
-		holder := m.FindPlatformOf(replica.Cell)
-		return holder == platform || replica.IsGround || !isCutOff(platform) && !isCutOff(holder)
-	}
-	isCached := func(location inputLocation) bool { return m.FindPlatformOf(location.cell) == platform }
 	inputs := task.Spec.Inputs
 	return slices.ContainsFunc(inputs[:min(len(inputs), maxLocatedInputCount)], func(input *ledgerpb.Input) bool {
 		replicas := m.findInputObject(task.Tenant, input).GetReplicas()
-		return !slices.ContainsFunc(replicas, isInReach) && slices.ContainsFunc(replicas, m.state.HasCopy) &&
-			!slices.ContainsFunc(m.inputLocations.findLocations(task.Tenant, input), isCached)
+		return slices.ContainsFunc(replicas, m.state.HasCopy) && !slices.ContainsFunc(replicas, func(replica *ledgerpb.Replica) bool {
+			if !m.state.HasCopy(replica) {
+				return false
+			}
+			holder := m.FindPlatformOf(replica.Cell)
+			// A task that has started during a gap may still be waiting for the input.
+			isCached := func(location inputLocation) bool {
+				return m.FindPlatformOf(location.cell) == platform && !platform.plansCrosslinkGap(location.readyAt) && !holder.plansCrosslinkGap(location.readyAt)
+			}
+			return holder == platform || replica.IsGround || !isCutOff(platform) && !isCutOff(holder) ||
+				slices.ContainsFunc(m.inputLocations.findLocations(task.Tenant, input), isCached)
+		})
 	})
 }
 
