@@ -134,8 +134,12 @@ func (c *Cell) advanceClaim(j *job) bool {
 			return true
 		}
 		// The planner takes the points of a claim that has had to wait only now, and the job may have saved another since its last report.
-		if report := j.describeClaim(); cl.reportNumber != 0 && (!cl.isDecided && !c.contact.isPending || report.LastPoint != nil) {
+		report := j.describeClaim()
+		if cl.reportNumber != 0 && (!cl.isDecided && !c.contact.isPending || report.LastPoint != nil) {
 			c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_Claim{Claim: report}})
+		}
+		if c.contact.isPending && report.LastPoint != nil { // The session may end before either report arrives.
+			c.contact.points = append(c.contact.points, report.LastPoint)
 		}
 		c.discardClaim(j)
 		return true

@@ -123,6 +123,18 @@ func TestPointThatFollowsTheReportOfARefusedClaimIsReported(t *testing.T) {
 	}
 }
 
+func TestPointOfAFencedClaimOutlastsAnUnansweredContactReport(t *testing.T) {
+	h, _, object := resumeAfterReset(t)
+	h.saveLocalPoint(2)
+	h.register(object)
+
+	h.disconnect()
+
+	if report := h.register(object); len(report.Points) != 1 || report.Points[0].Instance.Epoch != 2 {
+		t.Errorf("report = %v, expected the point of epoch 2", report)
+	}
+}
+
 func TestRestartedAgentClaimsNoJobThatAwaitsItsPartner(t *testing.T) {
 	h, _, schedule := startGrantedJob(t)
 	h.saveLocalPoint(1)
