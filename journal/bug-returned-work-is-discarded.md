@@ -4,7 +4,7 @@
 
 **How it showed.** A task restarted or was rejected, and a cell then returned with its result or a later point.
 
-The guess was that the seeds shared one rule. They had three that each explain several seeds, and five single causes. A fix changes the agent's operations, and so every
+The guess was that the seeds shared one rule. They had three that each explain several seeds, and seven single causes. A fix changes the agent's operations, and so every
 run with a link plan: that a seed passes afterwards shows little. So each cause has a test without a seed, which fails without its fix.
 
 ## Reports from before the gap
@@ -49,8 +49,15 @@ If the source reports that it has no result, the task collects from the partner,
 
 | Seed | Cause | Fix | Test |
 | --- | --- | --- | --- |
-| Ground 110020290 | Backfill had run a deferred job in a gap, and the ledger requested its stop at the latest start. It ignores the progress of a stopping task, and rejected it by an estimate of a quarter of its work. No fault is needed. | The answer to a stop has the work. | `TestJobThatHasWorkedOutOfContactIsNotRejectedByItsEstimate` |
+| Ground 110020290 | A job ran on in a gap after a deferral that its cell never learned of, and the ledger requested its stop at the latest start. It ignores the progress of a stopping task, and rejected it by an estimate of a quarter of its work. On real processes, a maintenance that is booked during the gap suffices: rejected in 2 of 2 runs before the fix, and in 0 of 4 after it. | The answer to a stop has the work. | `TestJobThatHasWorkedOutOfContactIsNotRejectedByItsEstimate` |
 | Fleet 110013101 | A slow link delivered progress reports 8 s late. The first replaced the profile, so the second lost the time between them, and a running synthetic job was rejected. | No rejection by an estimate while the cell's answers are 3 s late. | `TestLateProgressReportRejectsNoRunningJob` |
 | Fleet 110011472 | The claim of a success had waited for the partner, and the rejection was due before the agent repeated it. | The rejection collects from a waiting claim. | `TestRejectionAwaitsTheResultOfAClaimThatHasWaitedForThePartner` |
 | Restore 104014536 | A job saved a point between the report of its claim and the refusal. | A discarded claim reports its last point. | `TestPointThatFollowsTheReportOfARefusedClaimIsReported` |
 | Pipeline 106000311, after the first fixes | A quarantine fenced a stage but not its producer. The cell missed the fence, and ran both. | A stage stays behind its producers. | `TestStageOnAQuarantinedCellStaysBehindItsProducer` |
+| Pipeline 110030659 | A quarantined cell missed its fence as a gap began, and handed the job off. The fence of a connected cell omitted its partner. | It omits only a silent partner. | `TestPartnerDeliversTheResultOfAJobWhoseCellHasMissedItsFence` |
+| Restore 113020825 | The first report had the point of a fenced claim, and was lost with its session. | The next one repeats the point. | `TestPointOfAFencedClaimOutlastsAnUnansweredContactReport` |
+
+**Cost.** In the evaluator, the fixes except the last two changed the goodput of six `contacts` scenarios with cuts and late contacts by -0.003 to +0.002.
+
+**Not fixed.** A refused claim is fenced without a stop, so its task can restart before a point arrives that the job has saved during that round trip (fleet 110043866, gaps 110031660 and 110060907).
+Waiting for the cell's answer would delay every such restart by a heartbeat, and adopting a stopping instance needs new invariants. It is listed under `late-report-loses-work`.
