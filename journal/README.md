@@ -905,3 +905,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A critical task could not take the energy of a stop reserve | [bug-stop-reserve-hides-quota](bug-stop-reserve-hides-quota.md) |
 | A negative slack let a profile end after its deadline | [bug-negative-slack-passes-deadline](bug-negative-slack-passes-deadline.md) |
 | A window was advanced and postponed without end | [bug-advanced-window-loops](bug-advanced-window-loops.md) |
+| A stage postponed a program into its cell's maintenance | [bug-postponement-into-maintenance](bug-postponement-into-maintenance.md) |

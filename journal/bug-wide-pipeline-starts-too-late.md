@@ -13,7 +13,7 @@ The planner alone ran 100 sets for each row and each deadline, which was 1.3 or 
 | --- | --- | --- |
 | Nothing | 0, 0 | 0, 0 |
 | 40 jobs of 5 s for each cell | 1, 0 | 2, 0 |
-| Jobs of 2 minutes that fill every cell | 69, 41 | 1, 1 |
+| Jobs of 2 minutes that fill every cell | 69, 41 | 0, 0 |
 | The same, with a long backlog | 100, 99 | 1, 0 |
 | Another tenant's backlog, of 10 minutes each | 78, 50 | 1, 0 |
 | A backlog of an hour each | 100, 100 | 1, 0 |

@@ -44,12 +44,12 @@ func (p *Planner) ReviewBlockedTask(now int64, old *ledgerpb.Task) {
 	_ = p.committer.CommitTasks(now, append(displaced, task)...)
 }
 
-// ExpediteTask commits neededBy. A window that ends later is exchanged for an earlier one, if there is one.
+// ExpediteTask commits neededBy. A window that ends later, or predates the task's first consumer, is exchanged for an earlier one, if there is one.
 func (p *Planner) ExpediteTask(now int64, old *ledgerpb.Task, neededBy int64) {
 	task := lifecycle.CopyTask(old)
 	task.NeededBy = neededBy
 	var displaced []*ledgerpb.Task
-	if ledger.HasAdvanceReservation(task) && lifecycle.GetReservationEnd(task) > neededBy &&
+	if ledger.HasAdvanceReservation(task) && (lifecycle.GetReservationEnd(task) > neededBy || !isPipelineStage(old)) &&
 		task.Reservation[0].Start > max(now+lifecycle.RejectionMargin, task.Spec.EarliestStart) {
 		displaced, _ = p.exchangeWindow(now, task, lifecycle.GetReservationEnd(task))
 	}

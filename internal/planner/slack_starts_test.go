@@ -81,3 +81,18 @@ func TestPipelinesOfWideLevelsFinishInABacklogWithSlack(t *testing.T) {
 	s.expectSuccesses("pipeline0-level2-", 9)
 	s.expectSuccesses("pipeline1-level2-", 9)
 }
+
+func TestNoStagePostponesAProgramThatCannotSaveIntoAMaintenance(t *testing.T) {
+	for maintenanceDelay, expectedPower := range map[int64]int64{38 * second: 1500, hour: 0} {
+		s := newTestShard(t, 3, 1)
+		window := &pb.MaintenanceWindow{Start: s.now + maintenanceDelay, End: s.now + maintenanceDelay + 15*second}
+		s.execute(&pb.Command{Kind: &pb.Command_Maintenance{Maintenance: &pb.MaintenanceCommand{Cell: "p0-c0", Window: window}}})
+		s.submit("job", 1500, 30*second, 24*hour, asProgram, onCell("p0-c0"))
+		s.advance(8 * second)
+
+		s.submit("tile", 1790, 18*second, 200*second, onPlatform("p0"), dependingOn())
+		s.submit("mosaic", 100, 2*second, 200*second, dependingOn("tile"))
+
+		expectEqual(t, "power of the job", s.sumPower("job"), expectedPower)
+	}
+}

@@ -155,6 +155,10 @@ func (h *planHost) NewSlackFilter(now int64, incoming *ledgerpb.Task) preemption
 	return h.planner.fleet.newSlackFilter(now, incoming)
 }
 
+func (h *planHost) EstimateDrainStart(task *ledgerpb.Task, window *ledgerpb.MaintenanceWindow) int64 {
+	return subtractContactTime(h.cell.Cell, h.planner.estimateTransferStart(h.cell.Cell, window), task.Spec.StopGracePeriod)
+}
+
 func (h *planHost) ComputeRelocatablePower(now int64, incoming *ledgerpb.Task) int64 {
 	return h.planner.computeRelocatablePower(now, incoming)
 }

@@ -40,6 +40,8 @@ type Host interface {
 	ComputeRank(task, incoming *ledgerpb.Task) ledgerpb.Rank
 	// NewSlackFilter returns the filter of LevelSlack for incoming.
 	NewSlackFilter(now int64, incoming *ledgerpb.Task) SlackFilter
+	// EstimateDrainStart returns when the task would have to begin leaving the cell before window.
+	EstimateDrainStart(task *ledgerpb.Task, window *ledgerpb.MaintenanceWindow) int64
 	// ComputeRelocatablePower returns the power of the jobs that other cells could take for incoming.
 	ComputeRelocatablePower(now int64, incoming *ledgerpb.Task) int64
 	// IsRelocatable reports whether task may be one of those jobs.

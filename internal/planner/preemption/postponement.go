@@ -46,6 +46,11 @@ func (c *Plan) newCandidateDemand(candidate *candidateTask, finishMargin int64) 
 	if ledger.HasExclusiveFootprint(candidate.task.Spec) && len(c.Incoming) > 0 {
 		demand.End = min(demand.End, findVacancyEnd(c.now, &c.budget, c.getOccupation(candidate)))
 	}
+	// A maintenance would move a job that now ends before it, and that job would lose work. Only a critical task is worth that.
+	if windows, end := c.Cell.Record.MaintenanceWindows, getEnd(candidate.original); len(windows) > 0 && end <= windows[0].Start &&
+		len(c.Incoming) > 0 && c.Rank != ledger.RankCritical && !candidate.canLoseProfile && !ledger.CanSaveAtAnyTime(candidate.task) {
+		demand.End = min(demand.End, max(end, c.host.EstimateDrainStart(candidate.task, windows[0])))
+	}
 	return demand
 }
 
