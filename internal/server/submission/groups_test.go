@@ -40,7 +40,8 @@ func TestNewGroupAvoidsAShardWhoseMatchingCellsCannotRunIt(t *testing.T) {
 		isChosen bool
 	}{
 		"in service":             {func(*ledgerpb.CellClass) {}, true},
-		"in a gap":               {func(class *ledgerpb.CellClass) { class.ProcessModeServiceAt = 50 }, false},
+		"in a short gap":         {func(class *ledgerpb.CellClass) { class.ProcessModeServiceAt = 50 }, true},
+		"in a long gap":          {func(class *ledgerpb.CellClass) { class.ProcessModeServiceAt = 91 }, false},
 		"drained, or no engine":  {func(class *ledgerpb.CellClass) { class.ProcessModeServiceAt = timeline.Forever }, false},
 		"devices that draw more": {func(class *ledgerpb.CellClass) { class.Devices.Power = 700 }, false},
 	} {

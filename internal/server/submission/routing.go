@@ -88,26 +88,19 @@ func (r *Router) narrowToTimelyShards(shards []uint32, spec *ledgerpb.Spec) []ui
 	return shards
 }
 
-// chooseGroupShard returns the one of shards that decides a new group with members. While that shard has cells in service for them,
+// chooseGroupShard returns the one of shards that decides a new group with members. While that shard has cells for them in time,
 // the choice depends only on the name and the layout, so a pointer that a restore has lost is made again.
 func (r *Router) chooseGroupShard(group groupName, shards []uint32, members []*Entry) uint32 {
 	hash := slot.Compute(group.tenant, group.name)
-	lacksCells := func(shard uint32) bool { return !r.shardHealth[shard].hasCells.Load() }
-	delaysMember := func(shard uint32) bool {
-		return lacksCells(shard) || slices.ContainsFunc(members, func(entry *Entry) bool { return !r.isInServiceBy(shard, entry.Command.Spec, 0) })
-	}
-	if len(shards) == 1 || !delaysMember(shards[hash%len(shards)]) {
-		return shards[hash%len(shards)]
-	}
+	candidates := shards
 	for _, entry := range members {
-		shards = r.narrowToTimelyShards(shards, entry.Command.Spec)
+		candidates = r.narrowToTimelyShards(candidates, entry.Command.Spec)
 	}
-	for _, isWorse := range []func(uint32) bool{delaysMember, lacksCells} {
-		if isWorse(shards[hash%len(shards)]) {
-			shards = narrowShards(shards, slices.DeleteFunc(slices.Clone(shards), isWorse))
-		}
+	candidates = narrowShards(candidates, slices.DeleteFunc(slices.Clone(candidates), func(shard uint32) bool { return !r.shardHealth[shard].hasCells.Load() }))
+	if preferred := shards[hash%len(shards)]; slices.Contains(candidates, preferred) {
+		return preferred
 	}
-	return shards[hash%len(shards)]
+	return candidates[hash%len(candidates)]
 }
 
 // GetLatestTime returns the latest ledger time that the last successful probe of any shard has shown.
