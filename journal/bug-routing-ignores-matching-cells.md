@@ -19,7 +19,7 @@ An overflow is final, and the home gave up even a reserved window for it. Two ea
 A task that only some cells may run overflows to a less loaded shard with a vacancy among those. With only one of the two, it overflows only if its home rejects it or calls it unlikely. The same holds for any task if the other shard has idle power but no vacancy, as when its memory is full.
 
 At first a vacancy alone was enough, and one for `min-power` counted. The tester of the fixes showed that a burst of 48 tasks then followed one free GPU to a full shard, which rejected 4, and that a task of 800 W followed a vacancy of 100 W.
-A group at first also left a shard whose cell was about to return from a gap, even for one whose cell was held for an hour. It now leaves only if the return is too late. Its choice still ignores how busy the matching cells are.
+A group at first also left a shard whose cell was about to return from a gap, even for one whose cell was held for an hour. It now leaves only if the return is too late. Its choice still ignores how busy the matching cells are (`group-goes-to-busy-shard`): following vacancies would repeat the burst's mistake with whole pipelines, and a restore could no longer make a lost pointer again.
 
 Asking the other shard for a plan before each overflow would be exact. It was not built, since it doubles the planning of every task that waits, just when the shards are overloaded.
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
@@ -59,4 +60,21 @@ func TestNewGroupAvoidsAShardWhoseMatchingCellsCannotRunIt(t *testing.T) {
 			t.Errorf("%s: the shard got %d of 20 groups, expected any: %v", name, groupCount, test.isChosen)
 		}
 	}
+}
+
+func TestNewGroupAvoidsAShardWhoseMatchingCellsAreBusy(t *testing.T) {
+	router, vacant := &Router{}, newDeviceClass("p0")
+	vacant.Vacancies = vacant.Ratings
+	router.RecordProbe(0, &shardpb.QueryResult{MaxCellPower: 1, CellClasses: []*ledgerpb.CellClass{vacant}})
+	router.RecordProbe(1, &shardpb.QueryResult{MaxCellPower: 1, PressurePermille: 5000, CellClasses: []*ledgerpb.CellClass{newDeviceClass("p1")}})
+	members := []*Entry{{Command: &ledgerpb.SubmitCommand{Spec: newDeviceSpec()}}}
+
+	var violation error
+	for index := range 20 {
+		if router.chooseGroupShard(groupName{"tenant", fmt.Sprint(index)}, []uint32{0, 1}, members) == 1 {
+			violation = fmt.Errorf("group %d went to the shard without a free device", index)
+		}
+	}
+
+	require.ExpectedFailure(t, "group-goes-to-busy-shard", violation)
 }
