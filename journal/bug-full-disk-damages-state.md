@@ -18,6 +18,9 @@ The same mistake was in outputs: a job that ignored a failed `PUT` committed a s
 **Cost.** A job that handles `ENOSPC` itself, or whose write just before the shortage succeeded, also returns to its last checkpoint. Its exit makes the agent probe the disk, so a shortage of a few seconds now gets the cell evacuated:
 a neighbor that wrote nothing was moved in three runs, and restarted in one. On a healthy disk the check is one `statfs`.
 
+**An engine's end hid the shortage.** The test of process mode failed in 1 of 103 runs with "the engine failed: killed". By reading, the check paused a job whose engine was exiting, and the supervisor killed that for not answering.
+On a full disk the engine records no exit, so this counted as its fault. The check now follows such a fault too. A second case, in which the job ends its engine, failed in 18 of 20 runs before, and both pass in 320 of 320.
+
 **Still open,** under the same name: a refused `mkdir` or `creat` changes no time, and a shortage can begin and end between two readings, as when a job fills the disk and removes its file at once.
 
 **Tests.** `TestJobThatIgnoresAFullDiskIsInterrupted` and `TestJobThatWritesOnlyBeforeAndAfterAFullDiskContinues` in `driver/sandbox`; `TestJobInProcessModeThatIgnoresAFullDiskIsInterrupted` and

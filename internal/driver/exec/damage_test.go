@@ -102,17 +102,22 @@ func TestJobNeverContinuesWithoutAnOutputThatAFullDiskRefused(t *testing.T) {
 }
 
 func TestJobInProcessModeThatIgnoresAFullDiskIsInterrupted(t *testing.T) {
-	stateDirectory, fillDisk := mountSmallDisk(t)
-	j := newTestJob(t, &ledgerpb.Task{Epoch: 3, Spec: newLedgerSpec(
-		"touch data; echo ready; until test $(stat -f -c %a .) = 0; do sleep 0.01; done; echo row >> data || true",
-		func(spec *ledgerpb.Spec) { spec.CheckpointMode = umbrav1.CheckpointMode_CHECKPOINT_MODE_PROCESS })})
-	j.StateDirectory = stateDirectory
-	j.startWithEngine()
-	j.waitForOutput("ready")
+	// The supervisor kills an engine that does not answer a pause, as one does that is exiting.
+	for name, ending := range map[string]string{"job succeeds": "", "engine ends": "; kill -KILL 1; sleep 600"} {
+		t.Run(name, func(t *testing.T) {
+			stateDirectory, fillDisk := mountSmallDisk(t)
+			j := newTestJob(t, &ledgerpb.Task{Epoch: 3, Spec: newLedgerSpec(
+				"touch data; echo ready; until test $(stat -f -c %a .) = 0; do sleep 0.01; done; echo row >> data || true"+ending,
+				func(spec *ledgerpb.Spec) { spec.CheckpointMode = umbrav1.CheckpointMode_CHECKPOINT_MODE_PROCESS })})
+			j.StateDirectory = stateDirectory
+			j.startWithEngine()
+			j.waitForOutput("ready")
 
-	fillDisk()
+			fillDisk()
 
-	if exit := <-j.exits; !exit.Interrupted || !strings.Contains(exit.Failure, "disk was full") {
-		t.Errorf("exit = %+v, expected an interruption for the full disk", exit)
+			if exit := <-j.exits; !exit.Interrupted || !strings.Contains(exit.Failure, "disk was full") {
+				t.Errorf("exit = %+v, expected an interruption for the full disk", exit)
+			}
+		})
 	}
 }

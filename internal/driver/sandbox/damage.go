@@ -24,8 +24,10 @@ func (j *job) findDamage(commandExit *Exit) *Exit {
 	}
 	if commandExit != nil {
 		exit := cmp.Or(j.findMemoryKill(), j.checkPolledExit(), j.checkStorage())
-		// A failure commits nothing and keeps its own status, unless it answers the stop signal.
-		if exit == nil && (*commandExit == Exit{} || j.directive.Signal != 0) {
+		// A failure commits nothing and keeps its own status, unless it answers the stop signal. On a full disk the
+		// engine records no exit, so its end during a pause looks like a fault.
+		isEngineEnd := commandExit.IsEngineFault && !commandExit.IsLaunchFault
+		if exit == nil && (*commandExit == Exit{} || j.directive.Signal != 0 || isEngineEnd) {
 			return j.fullDisk.checkWrites()
 		}
 		return cmp.Or(exit, j.findRefusedMemory(commandExit))
