@@ -15,7 +15,7 @@ REFUSAL = UmbraError("unavailable", "recover shard 1")
 
 def create_connection_error() -> UmbraError:
     """Return the error of Server.post for a refused connection."""
-    with mock.patch("umbra._transport.HTTPSConnection") as connection_class:
+    with mock.patch("umbra._transport.ForkSafeConnection") as connection_class:
         connection_class.return_value = mock.Mock(sock=None, connect=mock.Mock(side_effect=ConnectionRefusedError))
         try:
             with Server("server", mock.Mock(), mock.Mock()).post("", {}, b"", 1):

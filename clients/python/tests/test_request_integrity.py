@@ -3,10 +3,11 @@
 import json
 import os
 import socket
-import ssl
 import tempfile
 import threading
+import time
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 from http.client import HTTPSConnection
@@ -16,7 +17,6 @@ from unittest import mock
 
 import umbra
 from umbra._client import MAX_CONCURRENT_CALLS, format_directory_name
-from umbra._revocation import RevocationChecker, ServerIdentity
 from umbra._transport import Server, Transport
 
 SPEC = umbra.TaskSpec(power_watts=10, duration=timedelta(minutes=1), deadline=timedelta(hours=9), command=["true"])
@@ -62,23 +62,51 @@ class CallTest(unittest.TestCase):
                 os._exit(1)
         self.assertEqual(os.waitpid(child_id, 0)[1], 0)
 
-    def test_fork_waits_for_the_last_revocation_request(self) -> None:
-        is_forking, answered = threading.Event(), []
+    def test_fork_waits_for_the_exit_of_a_thread_that_has_called(self) -> None:
+        self.enterContext(mock.patch("umbra._fork.OPERATION_TIMEOUT_SECONDS", 60))
+        endpoints, token = self.config["endpoints"][:1], self.config["tenant_tokens"]["example"]
+        client = self.enterContext(umbra.Client(endpoints, self.config["ca_file"], token))
+        thread, pending_checks = threading.Thread(target=client.plan, args=[SPEC]), [True, True]
 
-        def fetch_list(_: RevocationChecker, address: str) -> bool:
-            if address == "slow":
-                is_forking.wait()
-            answered.append(address)
-            return True
+        def is_running(path: Path) -> bool:
+            return path.name == str(thread.native_id) and bool(pending_checks) and pending_checks.pop()
 
-        self.enterContext(mock.patch.object(RevocationChecker, "_fetch_list", fetch_list))
-        self.enterContext(mock.patch("umbra._fork.EXIT_TIMEOUT_SECONDS", 60))
-        RevocationChecker(["a", "b", "slow"], ssl.create_default_context()).is_revoked(ServerIdentity("a", 0))
+        with mock.patch.object(Path, "exists", is_running):
+            thread.start()
+            thread.join()
+            if not (child_id := os.fork()):
+                os._exit(len(pending_checks))
+        self.assertEqual(os.waitstatus_to_exitcode(os.waitpid(child_id, 0)[1]), 0)
 
-        os.register_at_fork(before=is_forking.set)  # It runs before the hooks that were registered earlier.
-        if not (child_id := os.fork()):
-            os._exit(len(answered))
-        self.assertEqual(os.waitstatus_to_exitcode(os.waitpid(child_id, 0)[1]), 3)
+    def test_fork_waits_for_the_call_of_another_thread(self) -> None:
+        self.enterContext(mock.patch("umbra._fork.OPERATION_TIMEOUT_SECONDS", 60))
+        endpoints, token = self.config["endpoints"][:1], self.config["tenant_tokens"]["example"]
+
+        def fork_during(method_name: str) -> int:
+            """Return 1 if the child has a copy of a thread within that method of the connection."""
+            has_entered, is_forking, is_inside = threading.Event(), threading.Event(), [False]
+            method = getattr(HTTPSConnection, method_name)
+
+            def wait_and_call(*arguments: object) -> object:
+                if not is_forking.is_set():
+                    is_inside[0] = True
+                    has_entered.set()
+                    is_forking.wait()
+                    time.sleep(0.05)  # A fork that does not wait comes first.
+                    is_inside[0] = False
+                return method(*arguments)
+
+            os.register_at_fork(before=is_forking.set)
+            client = self.enterContext(umbra.Client(endpoints, self.config["ca_file"], token))
+            with mock.patch.object(HTTPSConnection, method_name, wait_and_call), ThreadPoolExecutor() as pool:
+                call = pool.submit(client.plan, SPEC)
+                has_entered.wait()
+                if not (child_id := os.fork()):
+                    os._exit(is_inside[0])
+                call.result()
+            return os.waitstatus_to_exitcode(os.waitpid(child_id, 0)[1])
+
+        self.assertEqual([fork_during(name) for name in ("connect", "send", "getresponse")], [0, 0, 0])
 
     def test_batch_returns_no_secret(self) -> None:
         task = self.client.submit_many({"secret": replace(SPEC, secrets={"KEY": "value"})})["secret"]

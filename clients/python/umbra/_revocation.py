@@ -10,7 +10,7 @@ from http.client import HTTPException, HTTPSConnection
 from queue import Empty, SimpleQueue
 from typing import Any, NamedTuple
 
-from umbra._fork import delay_fork_for
+from umbra._fork import ForkSafeConnection
 
 REFRESH_SECONDS = 10
 FETCH_TIMEOUT_SECONDS = 1
@@ -80,7 +80,6 @@ class RevocationChecker:
         for address in self._addresses:
             thread = threading.Thread(target=lambda to: results.put(self._fetch_list(to)), args=[address], daemon=True)
             thread.start()
-            delay_fork_for(thread)
         answer_count, majority_count = 0, len(self._addresses) // 2 + 1
         with suppress(Empty):
             for _ in self._addresses:
@@ -90,7 +89,7 @@ class RevocationChecker:
 
     def _fetch_list(self, address: str) -> bool:
         """Report whether the server answered. The request has no token."""
-        connection = HTTPSConnection(address, context=self._tls_context, timeout=FETCH_TIMEOUT_SECONDS)
+        connection = ForkSafeConnection(address, context=self._tls_context, timeout=FETCH_TIMEOUT_SECONDS)
         try:
             with closing(connection):
                 headers = {"Content-Type": "application/json"}

@@ -20,7 +20,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 from umbra._codec import JSON_CODEC, Codec
-from umbra._fork import delay_fork_for
+from umbra._fork import ForkSafeConnection
 from umbra._model import Message
 from umbra._revocation import RevocationChecker, read_server_identity
 
@@ -79,7 +79,7 @@ class Server:
         try:
             connection = self._idle_connections.pop()
         except IndexError:
-            connection = HTTPSConnection(self._address, context=self._tls_context)
+            connection = ForkSafeConnection(self._address, context=self._tls_context)
         is_reusable = False
         try:
             connection.timeout = timeout
@@ -116,7 +116,7 @@ class Server:
         finished = threading.Event()
 
         def probe_server() -> None:
-            probe = HTTPSConnection(self._address, context=self._tls_context, timeout=PROBE_TIMEOUT_SECONDS)
+            probe = ForkSafeConnection(self._address, context=self._tls_context, timeout=PROBE_TIMEOUT_SECONDS)
             with duplicate, closing(probe):
                 try:
                     while not finished.wait(PROBE_INTERVAL_SECONDS):
@@ -136,7 +136,6 @@ class Server:
             yield
         finally:
             finished.set()
-            delay_fork_for(thread)
 
     def close(self) -> None:
         with suppress(IndexError):
