@@ -255,6 +255,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | An ingest for one platform accepted copies on others | [bug-platform-only-ingest-accepts-others](bug-platform-only-ingest-accepts-others.md) |
 | A second ingest was dropped with the answer to the first | [bug-second-ingest-is-dropped](bug-second-ingest-is-dropped.md) |
 | A restore committed a stage's only copy | [bug-restore-commits-sole-copy](bug-restore-commits-sole-copy.md) |
+| A result below another execution's point never committed | [bug-result-precedes-last-version](bug-result-precedes-last-version.md) |
 | A restore rejected a stage whose result was acknowledged | [bug-restore-rejects-acknowledged-stage](bug-restore-rejects-acknowledged-stage.md) |
 | A restore missed a handoff that followed an inventory | [bug-restore-misses-late-handoff](bug-restore-misses-late-handoff.md) |
 | A deletion returned before the archive had it | [bug-deletion-precedes-archive](bug-deletion-precedes-archive.md) |

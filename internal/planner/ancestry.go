@@ -25,6 +25,13 @@ func (p *Planner) findCommittingInstance(now int64, cellName string, instance *l
 	if isResult {
 		predecessor = old.Checkpoint
 	}
+	// Another execution of the epoch has recorded a higher sequence, so the result can commit only under the next epoch.
+	if isResult && ledger.CompareVersions(version.Content, ledger.GetLastVersion(old)) < 0 && p.state.MayFollow(old, predecessor, version) && lifecycle.IsConnected(p.state, cellName) {
+		if task := lifecycle.CopyTask(old); p.liveness.CollectClaimedResult(now, task, cellName) {
+			return nil, cmp.Or(p.committer.CommitResult(p.committer.NewTransaction(now, task), nil), commit.Refuse(ledgerpb.Refusal_REFUSAL_STALE_EPOCH,
+				"the result of task %d with epoch=%d precedes its last version", old.Id, old.Epoch))
+		}
+	}
 	// A late report of the predecessor's own execution is only out of date.
 	if p.state.MayFollow(old, predecessor, version) || predecessor != nil && ledger.IsSameExecution(ledger.GetExecution(version), ledger.GetExecution(predecessor)) {
 		return old, nil

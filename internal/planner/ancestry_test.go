@@ -72,6 +72,19 @@ func TestSecondExecutionOfAnEpochIsFencedAndCommitsNothing(t *testing.T) {
 	}
 }
 
+func TestResultThatPrecedesThePointOfAnotherExecutionIsCollected(t *testing.T) {
+	s := newTestShard(t, len(restoredCells), 1)
+	task := s.submit("job", 100, minute, 10*hour, asProgram)
+	expectEqual(t, "refusal of the point", s.reportVersion(withAncestry(newStoredCheckpoint(task, 1, 90, 1), 2, nil), true), pb.Refusal_REFUSAL_NONE)
+
+	expectEqual(t, "refusal", s.reportVersion(withAncestry(newStoredResult(task, 1, 50, 1, &pb.StoredExit{}), 1, nil), false), pb.Refusal_REFUSAL_STALE_EPOCH)
+
+	collected := newStoredResult(task, s.tasks["job"].Epoch, 51, 1, &pb.StoredExit{})
+	collected.Checkpoint.Ancestry = &pb.Ancestry{Executions: []*pb.Execution{{Epoch: 1, BootId: 1, Sequence: 50}}}
+	expectEqual(t, "refusal of the collection", s.reportVersion(collected, false), pb.Refusal_REFUSAL_NONE)
+	s.expectStatus("job", pb.Status_STATUS_SUCCEEDED)
+}
+
 func TestLateReportOfTheSameExecutionFencesNothing(t *testing.T) {
 	s, task := newShardWithCheckpoint(t)
 
