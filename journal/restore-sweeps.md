@@ -62,3 +62,32 @@ The aim is still missed. Of 8,000 restore seeds from 103000000, 21 failed at 09a
 | 104000133 | No inventory had the dispatch: `rollback-voids-result` |
 | 104002300, 104004095, 104007981, 104009943, 104014536 | A point is lost in a gap, in a task that the restore has not fenced. Only the first was traced, to overlapping rollbacks. Seeds 103000237, 103004059, 103004739 and 103005354 lost one after a rollback at 09a6f3e1 |
 | 104012725, 104012793 | The end of a stage's job is reported after its agent's successor has registered, and a rollback has erased the result. The rule on ended jobs ascribes that report to the successor, and fails wrongly. Not fixed |
+
+## For 0.5.0
+
+Five sweeps, of 66,000 seeds from 113000000, ran between the fixes. The aim was 20,000 seeds with nothing but the limit `restore-discards-unreplicated-work`, and **it was missed**.
+
+| Seeds | At | Failures | That limit | Others |
+| --- | --- | --- | --- | --- |
+| 6,000 from 113000000 | b977ab92 | 15 | 9 | 6 |
+| 10,000 from 113010000 | 8af25c68 | 19 | 11 | 8 |
+| 10,000 from 113020000 | 594f7276 | 21 | 16 | 5 |
+| 20,000 from 113030000 | Just before 891f06e9 | 23 | 22 | 1 |
+| 20,000 from 113050000 | Just before adad0cd6 | 36 | 31 | 5 |
+
+A seed counts as that limit if the discarded work is of a claim that does not continue the version that the restore has adopted. A script compared their ancestries; the first two rows go by the messages.
+In 47 of the 53 such seeds of the last two rows, the adopted version is a final failure. The other six include the cost of [keeping a checkpoint](bug-restore-replaces-checkpoint.md).
+
+| Seeds | Cause |
+| --- | --- |
+| 113004192, 113000636, 113001785, 113011988, 113016763, 113017578, 113017703, 113046322 | [Single copies](bug-restore-commits-sole-copy.md). All but the first came from that fix itself. Fixed |
+| 113003507, 113004350, 113020570, 113023156, 113051378 | [A blocked stage](bug-blocked-stage-is-retried.md), [a lost update](bug-lost-update-discards-result.md), [an acknowledged stage](bug-restore-rejects-acknowledged-stage.md), [a handoff](bug-restore-misses-late-handoff.md), and [a result's sequence](bug-result-precedes-last-version.md). Fixed |
+| 104012725, 104012793, 113001387, 113001605 | [Rules of the checker](review-of-changed-tests.md#the-checks-of-restores-for-050). Fixed |
+| 104004095, 105000439, 113004195, 113005546, 113025360 | A report of the process before a rollback arrives late, and the claim does not continue its version. The restore has no part in it |
+| 104007981, 104009943, 104014536, 113002510, 113020825 | A claim's point is not recorded at a contact: `returned-work-is-discarded`. In the last, the first contact report is lost, and the second omits the claim |
+| 113023446 | Two rollbacks leave one copy, whose cell is in a gap: `restore-discards-last-copy` |
+| 113066579 | Rollbacks erase every mark of the second run's acknowledged failure, and the restore keeps the first run's success. This is the reverse of the limit, with the same inventories |
+| 113053985 | An acknowledged timeout has lost its marks to restarts. An update during the restore raises the limit, so the task goes on from the same state. Not fixed |
+| 113014700, 113014895, 113016133, 113018082, 113051147, 113059813 | A point is lost. Not traced |
+
+In ground seed 110044795 the ledger's time was still an hour ahead 20 s after the clocks' correction. All clocks had started ahead, and single jumps and crashes then kept breaking the majority whose agreement a step needs for 15 s. That is from its log alone, and nothing was changed.

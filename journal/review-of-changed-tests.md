@@ -175,3 +175,16 @@ A reviewer who wrote none of them read the changes of 79ca9d58, 9c7a41de and b67
 
 A second reviewer found one promise narrower. With `subsumesVersion`, a restore may replace a checkpoint that was perhaps acknowledged by a version of another branch, if that has more work and the same committed outputs.
 The same reviewer noted that the test of `task wait` now repeats its assertion, and that `TestKillOfAPolledJobsChildIsAHostFault` has an idle neighbor only. The first [has been fixed since](bug-restore-replaces-checkpoint.md).
+
+## The checks of restores, for 0.5.0
+
+An independent tester found four changes less strict.
+
+| Check | What it had come to allow | Outcome |
+| --- | --- | --- |
+| The ledger's `checkDependencies` | Any waiting task that begins a collection may stop waiting for its dependencies | Narrowed to a reported result of an instance from before the last restore |
+| `checkPipeline` | Any collection behind a dependency whose end a restore has lost | Narrowed to an instance that the lost history had started or granted |
+| `listEpochsOfLastInstance` | A point of any lost instance whose checkpoint the restore has adopted | Narrowed to the last instance of the lost history |
+| `checkRestoredOutcome` | It ignores a notice that follows the restore | Kept. The rule requires a lost cancellation if a cell has returned it, and such a notice is of a new one (seed 113001387) |
+
+`checkResult` now takes the agent that has sent the report of a job's end, instead of the one that was registered at its arrival. That ended the false alarms of seeds 104012725 and 104012793.

@@ -57,7 +57,11 @@ func (s *State) checkHosts(old, task *ledgerpb.Task) error {
 // checkDependencies requires that a task stops waiting only once all of its dependencies have ended. A restore
 // can make a dependency run again after the task has begun, which its resume point or its result then shows.
 func (s *State) checkDependencies(old, task *ledgerpb.Task) error {
-	if !IsBlocked(old) || IsBlocked(task) || GetResumePoint(task) != nil || !IsStarted(old) && IsCollecting(task) {
+	if !IsBlocked(old) || IsBlocked(task) || GetResumePoint(task) != nil {
+		return nil
+	}
+	// A restore raises each epoch to at least its time.
+	if fenced := GetFencedInstance(old); !IsStarted(old) && IsCollecting(task) && fenced.GetHasExited() && int64(fenced.Epoch) < s.getLastRestoreTime() {
 		return nil
 	}
 	if index := slices.IndexFunc(old.Spec.Pipeline.BlockerIds, s.HasTask); index >= 0 {

@@ -150,7 +150,7 @@ func (l *ledgerChecker) checkPipeline(old, task *ledgerpb.Task) {
 		c.counters["dependencies met"]++
 		if slices.Contains(pipeline.Tolerance.GetFailedRequestIds(), name) && (l.hasEverFailed(name) || slices.ContainsFunc(l.lostRevisions[l.taskIDs[name]], hasEndedWithoutSuccess)) {
 			c.counters["failed dependencies tolerated"]++
-		} else if l.lostEnds[name] && (ledger.GetResumePoint(task) != nil || isCollecting(task)) {
+		} else if l.lostEnds[name] && (ledger.GetResumePoint(task) != nil || l.collectsInstanceOfLostHistory(task)) {
 			c.counters["stages resumed behind an end that a restore has lost"]++
 		} else if status := l.findTask(name).GetStatus(); status != ledgerpb.Status_STATUS_SUCCEEDED && len(task.Dispatch.GetProducers()) == 0 {
 			c.Failf("%s started while its dependency %s has %v", task.RequestId, name, status)
@@ -167,4 +167,11 @@ func (l *ledgerChecker) hasEverFailed(requestID string) bool {
 
 func hasEndedWithoutSuccess(task *ledgerpb.Task) bool {
 	return !isLive(task) && task.Status != ledgerpb.Status_STATUS_SUCCEEDED
+}
+
+// collectsInstanceOfLostHistory reports whether task collects the result of an instance that the history before the restore had started or granted.
+func (l *ledgerChecker) collectsInstanceOfLostHistory(task *ledgerpb.Task) bool {
+	return isCollecting(task) && slices.ContainsFunc(l.lostRevisions[task.Id], func(lost *ledgerpb.Task) bool {
+		return lost.Status == ledgerpb.Status_STATUS_STARTED && slices.Contains(listEpochs(lost), task.FencedInstance.Epoch)
+	})
 }

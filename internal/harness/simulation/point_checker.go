@@ -44,15 +44,16 @@ func (l *ledgerChecker) checkPoints(old, task *ledgerpb.Task) {
 }
 
 // listEpochsOfLastInstance returns the epoch of the task's last instance that has run its job, and those that were granted to it.
-// After a restore that may be a later instance of the lost history, which a fence has named, or whose checkpoint the task has adopted.
+// After a restore that may be a later instance of the lost history, which a fence has named, or that history's last one, if the task has its checkpoint.
 func (l *ledgerChecker) listEpochsOfLastInstance(id uint64) []uint64 {
 	var last *ledgerpb.Task
 	if revisions := l.listLastInstance(id); len(revisions) > 0 {
 		last = revisions[0]
 	}
 	for _, lost := range l.lostRevisions[id] {
+		isLast := !slices.ContainsFunc(l.lostRevisions[id], func(other *ledgerpb.Task) bool { return ledger.IsStarted(other) && other.Epoch > lost.Epoch })
 		isKnown := slices.ContainsFunc(listEpochs(lost), func(epoch uint64) bool {
-			return l.lostFences[versionKey{id: id, epoch: epoch}] != "" || epoch == l.liveTasks[id].GetCheckpoint().GetContent().GetEpoch()
+			return l.lostFences[versionKey{id: id, epoch: epoch}] != "" || isLast && epoch == l.liveTasks[id].GetCheckpoint().GetContent().GetEpoch()
 		})
 		if ledger.IsStarted(lost) && lost.Epoch >= last.GetEpoch() && isKnown {
 			last = lost
