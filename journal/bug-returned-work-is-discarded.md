@@ -37,7 +37,7 @@ and does not after it, with and without the simulator's proxy.
 
 ## Offered results
 
-Ground seed 106000275, fleet seeds 110000138 and 110003028. The ledger forgot a partner once the job's cell had reported no handoff. But the offer of a result needs no release, so that cell
+Ground seed 106000275, eviction seed 101017857, fleet seeds 110000138 and 110003028. The ledger forgot a partner once the job's cell had reported no handoff. But the offer of a result needs no release, so that cell
 never reports one. The partner was dropped for a drain, or left out of the fence, and the source then lost its copy.
 
 **Fix.** After a job's end, only the partner can tell. A revoked partner stays until it has reported or is lost. A fence names it, and the restart waits 3 s for its claim if the slack allows.
@@ -61,3 +61,23 @@ If the source reports that it has no result, the task collects from the partner,
 
 **Not fixed.** A refused claim is fenced without a stop, so its task can restart before a point arrives that the job has saved during that round trip (fleet 110043866, gaps 110031660 and 110060907).
 Waiting for the cell's answer would delay every such restart by a heartbeat, and adopting a stopping instance needs new invariants. It is listed under `late-report-loses-work`.
+
+## Sweeps
+
+The aim was 20,000 clean seeds of each workload. **It was missed.** The seeds begin at 110040000, and ran on four builds from 5efb837c on. Before the fixes, 4,000 seeds had 2 failures with gaps, 3 in the fleet, and none with ground cells.
+
+| Workload | Seeds | Failing seeds | Cause |
+| --- | --- | --- | --- |
+| Gaps | 22,000 | 110043597 | `rollback-voids-result` |
+| | | 110060907 | A point during the refusal of its claim, with no new work |
+| | | 110068366 | The cell reported that it had no result, and the second of two overlapping rollbacks returned one |
+| Fleet | 20,000 | 110043866 | A point during the refusal of its claim |
+| | | 110050426 | A quarantined cell missed its fence, and its partner saved a point after the task had restarted |
+| Ground | 20,000 | 110063437 | Two overlapping rollbacks, as above |
+| | | 110064177 | A rolled-back cell ran the job beside its partner, which reported first: `late-report-loses-work`. The simulation loses a tenth of the answers to an inquiry |
+| | | 110044795 | The check of the leader's clock, after two steps of all clocks. Not traced |
+| Pipelines | 2,600 | 110070139 | A stage kept its window when its producer was postponed in a gap, so the estimate counted work that it had not done. No job was suspended; it is listed as a lead |
+| Eviction | 3,000 | None | |
+
+**Leads.** None of these runs had a stage that awaited an ended instance, or a violation of a rule on ground cells. On real processes, eight jobs were handed to partners with syncs of 4 s, which began
+before or after the handoff. Each was adopted within 2.3 s of contact, left its partner within 15 s, and succeeded. So those three leads are closed without a cause.

@@ -188,3 +188,8 @@ An independent tester found four changes less strict.
 | `checkRestoredOutcome` | It ignores a notice that follows the restore | Kept. The rule requires a lost cancellation if a cell has returned it, and such a notice is of a new one (seed 113001387) |
 
 `checkResult` now takes the agent that has sent the report of a job's end, instead of the one that was registered at its arrival. That ended the false alarms of seeds 104012725 and 104012793.
+
+## The expected failure of `result-waits-an-orbit`
+
+It required that a holder's report commits a result during the gap of the job's cell. That described one remedy, which P3 forbids, and not the behavior: it fails with the fix too.
+[The fix](bug-result-waits-an-orbit.md) lets the holder take the copy, so the job's own cell reports all receipts in the same contact. Tests of the agent and the transport replace it. The developer of the fix wrote this, and nobody has reviewed it.
