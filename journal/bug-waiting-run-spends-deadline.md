@@ -15,6 +15,7 @@
 **Fix.** While no task of a run is recorded, an attempt that comes over a second after the committed start takes the present time. With `--overlap skip`, the occurrences of that wait are a backlog, as those of an outage of shard 0 are.
 
 **Cost.** If the answer to an attempt is lost, its tasks keep their earlier start, while the other tasks and `started_at` have the later one. A task with another spec already counted as submitted, for the sake of restores.
-The simulation's rule against two specs for one ID therefore allows one difference: a deadline that counts from over a second after the committed start. Its planted fault is still found, and 600 seeds pass.
+The simulation's rule against two specs for one ID therefore allows one difference: a deadline that counts from a read of shard 0's clock over a second after the committed start. A first version lacked that read, and so any upper bound, as a tester noticed.
+The rule still finds its planted fault, and a start that is a minute ahead. 600 seeds pass.
 
 **Tests.** `TestRunStartsAtTheEndOfItsWait` and `TestRunKeepsItsStartOnceItHasATask`.

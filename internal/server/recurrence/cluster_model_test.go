@@ -81,13 +81,15 @@ type clusterModel struct {
 	submittedRuns   map[string]bool
 	conflictingIDs  []string
 	committedStarts map[string]time.Time
+	// isReadTime has the times, in Unix milliseconds, that reads of the clock have returned.
+	isReadTime map[int64]bool
 }
 
 func newClusterModel(seed uint64, shardCount int) *clusterModel {
 	model := &clusterModel{
 		view:         &directory.View{Directory: directory.Directory{Directory: &directorypb.Directory{SealingKeys: [][]byte{seal.GenerateKey()}}}},
 		selectShard:  func(requestID string) uint32 { return crc32.ChecksumIEEE([]byte(requestID)) >> 8 % uint32(shardCount) },
-		taskDuration: time.Second, seed: seed, downUntil: make([]time.Time, shardCount), submittedRuns: map[string]bool{}, committedStarts: map[string]time.Time{},
+		taskDuration: time.Second, seed: seed, downUntil: make([]time.Time, shardCount), submittedRuns: map[string]bool{}, committedStarts: map[string]time.Time{}, isReadTime: map[int64]bool{},
 	}
 	for shard := range uint32(shardCount) {
 		model.shards = append(model.shards, &modelShard{settings: map[string]*ledgerpb.Setting{}, outcomes: map[uint64]ledgerpb.Refusal{}, taskIndexes: map[string]int{}})
@@ -192,6 +194,8 @@ func (m *clusterModel) Query(ctx context.Context, shard uint32, query *shardpb.Q
 	if err := m.runCall(ctx, shard, fmt.Sprintf("%T %s", query.Kind, query.GetSettings()), func(state *modelShard) {
 		result.Time, result.Sequence, result.Reconciling = time.Now().UnixMilli(), state.sequence, time.Since(m.restoredAt) < 10*time.Second
 		switch kind := query.Kind.(type) {
+		case *shardpb.Query_Policy:
+			m.isReadTime[result.Time] = true
 		case *shardpb.Query_Settings:
 			result.Settings = state.listSettings(kind.Settings)
 		case *shardpb.Query_Arrivals:
@@ -244,11 +248,12 @@ func (m *clusterModel) findTask(state *modelShard, requestID string) *modelTask 
 }
 
 // differsByPostponedStart reports whether two specs of one task have the same fields but their deadlines, each of which counts
-// from the committed start of the run, or from over maxStartDelay later.
+// from the committed start of the run, or from a read of the clock over maxStartDelay later.
 func (m *clusterModel) differsByPostponedStart(first, second *umbrav1.TaskSpec) bool {
 	hasValidStart := func(spec *umbrav1.TaskSpec) bool {
-		delay := spec.Deadline.AsTime().Add(-testDeadline).Sub(m.committedStarts[spec.Labels[runLabel]])
-		return delay == 0 || delay > maxStartDelay
+		start := spec.Deadline.AsTime().Add(-testDeadline)
+		delay := start.Sub(m.committedStarts[spec.Labels[runLabel]])
+		return delay == 0 || delay > maxStartDelay && m.isReadTime[start.UnixMilli()]
 	}
 	postponed := proto.CloneOf(first)
 	postponed.Deadline = second.Deadline
