@@ -25,7 +25,10 @@ In seed 113046322 the task had been requeued after the backup. Its cell offered 
 
 **The stage that stayed `PENDING`** had the same cause. Its checkpoint was such a single copy, a rollback erased it, and the task waited 15 minutes for that disk to return. The tester's load repeated it before the second fix, and passes after it.
 
-**Cost.** The adoption waits for those transfers. If they fail, the outputs commit after `finish`.
+**A regression**, which an independent test found on real processes: with one platform's crosslink down, each of its 30 jobs cost a timeout of 20 s in turn, and `finish` was refused for minutes.
+A cell now gives up a holder after one failed version, and all holders after three (`TestInventoryAwaitsOneTimeoutForEachHolderAndThreeInAll`).
+
+**Cost.** The adoption waits for those transfers, and for up to a minute for those that fail. If they fail, the outputs commit after `finish`.
 
 **Tests.** `TestRestoreCopiesTheResultOfAStageBeforeItSucceeds`, `TestRestoreCollectsTheResultOfAStageThatItCouldNotCopy`, `TestRestoreCommitsTheFirstOutputsOfAJobOnlyWithTheirCopies`, `TestRestoreCommitsTheLastCopyOfAFirstCheckpointThatItsCellHasLost`, `TestRestoreCommitsASingleCopyIfOnlyTwoCellsAreInService`, `TestRestoreCollectsTheUncopiedResultOfAStageThatHasToleratedAFailure`, `TestCellKeepsTheResultOfAFinishedTaskUntilItsInventory`, `TestCopyThatARestoreRequestsShowsNoSuccessOfAProducer` and `TestRestoreKeepsAResultThatACellHasStoredAgainWithOneCopy`.
 Twelve other tests now answer the repeated request for an inventory, with the same assertions.

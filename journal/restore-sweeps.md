@@ -65,7 +65,7 @@ The aim is still missed. Of 8,000 restore seeds from 103000000, 21 failed at 09a
 
 ## For 0.5.0
 
-Five sweeps, of 66,000 seeds from 113000000, ran between the fixes. The aim was 20,000 seeds with nothing but the limit `restore-discards-unreplicated-work`, and **it was missed**.
+Six sweeps, of 71,000 seeds from 113000000, ran between the fixes. The aim was 20,000 seeds with nothing but the limit `restore-discards-unreplicated-work`, and **it was missed**.
 
 | Seeds | At | Failures | That limit | Others |
 | --- | --- | --- | --- | --- |
@@ -74,9 +74,10 @@ Five sweeps, of 66,000 seeds from 113000000, ran between the fixes. The aim was 
 | 10,000 from 113020000 | 594f7276 | 21 | 16 | 5 |
 | 20,000 from 113030000 | Just before 891f06e9 | 23 | 22 | 1 |
 | 20,000 from 113050000 | Just before adad0cd6 | 36 | 31 | 5 |
+| 5,000 from 113070000 | Just before c04684cc | 9 | 8 | 1 |
 
 A seed counts as that limit if the discarded work is of a claim that does not continue the version that the restore has adopted. A script compared their ancestries; the first two rows go by the messages.
-In 47 of the 53 such seeds of the last two rows, the adopted version is a final failure. The other six include the cost of [keeping a checkpoint](bug-restore-replaces-checkpoint.md).
+In 47 of the 53 such seeds of the two largest sweeps, the adopted version is a final failure. The other six include the cost of [keeping a checkpoint](bug-restore-replaces-checkpoint.md).
 
 | Seeds | Cause |
 | --- | --- |
@@ -86,7 +87,7 @@ In 47 of the 53 such seeds of the last two rows, the adopted version is a final 
 | 104004095, 105000439, 113004195, 113005546, 113025360 | A report of the process before a rollback arrives late, and the claim does not continue its version. The restore has no part in it |
 | 104007981, 104009943, 104014536, 113002510, 113020825 | A claim's point is not recorded at a contact: `returned-work-is-discarded`. In the last, the first contact report is lost, and the second omits the claim |
 | 113023446 | Two rollbacks leave one copy, whose cell is in a gap: `restore-discards-last-copy` |
-| 113066579 | Rollbacks erase every mark of the second run's acknowledged failure, and the restore keeps the first run's success. This is the reverse of the limit, with the same inventories |
+| 113066579, 113073059 | Rollbacks erase every mark of the second run's acknowledged failure, and the restore keeps the first run's result. This is the reverse of the limit, with the same inventories |
 | 113053985 | An acknowledged timeout has lost its marks to restarts. An update during the restore raises the limit, so the task goes on from the same state. Not fixed |
 | 113014700, 113014895, 113016133, 113018082, 113051147, 113059813 | A point is lost. Not traced |
 

@@ -30,6 +30,9 @@ type inventory struct {
 	resultFetchStartedAt int64
 	// resultFetchCounts counts those fetches by object id. The last one raises the count to maxResultFetches.
 	resultFetchCounts map[uint64]int
+	// failedResultCount counts the results whose last fetch has failed, and failedHolders has their holders.
+	failedResultCount int
+	failedHolders     []string
 }
 
 func (c *Cell) isReconciling() bool {

@@ -1,6 +1,8 @@
 package core
 
 import (
+	"slices"
+
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -9,6 +11,8 @@ import (
 const (
 	maxResultFetches = 5
 	resultFetchDelay = 1_000
+	// The restore waits for each fetch in turn. So the inventory also omits the other results of the holders that have failed, and all after maxFailedResults.
+	maxFailedResults = 3
 )
 
 // hasFencedResult reports whether the job has exited under a fenced epoch, and its task or a restore's inventory waits for the capture of its result.
@@ -48,15 +52,21 @@ func (c *Cell) startResultFetch() bool {
 	v := &c.inventory
 	for _, o := range c.store.objects {
 		content := o.replica.GetFetchingResult()
+		if content == nil || v.resultFetchCounts[o.id] >= maxResultFetches || v.failedResultCount >= maxFailedResults {
+			continue
+		}
+		holders := c.listHolders(o, func(replica *ledgerpb.Replica) bool {
+			return replica.FetchingResult == nil && !slices.Contains(v.failedHolders, replica.Cell)
+		})
 		// Like a push, the fetch counts as a reception, and delays a deletion of the object.
-		if content == nil || v.resultFetchCounts[o.id] >= maxResultFetches || c.BeginPush(o.id, c.config.Name) == 0 {
+		if len(holders) == 0 || c.BeginPush(o.id, c.config.Name) == 0 {
 			continue
 		}
 		v.resultFetchCounts[o.id]++
 		v.resultFetchStartedAt = c.now
 		v.resultFetch = &Operation{
 			Kind: OperationFetch, ID: o.id, Content: content, Purpose: PurposeResult, DataBytes: o.record.ReservedBytes, KeepsVersions: true,
-			Cells: c.listHolders(o, func(replica *ledgerpb.Replica) bool { return replica.FetchingResult == nil }),
+			Cells: holders,
 		}
 		c.startOperation(v.resultFetch)
 		return true
@@ -67,9 +77,13 @@ func (c *Cell) startResultFetch() bool {
 func (c *Cell) completeResultFetch(result Result) {
 	v := &c.inventory
 	c.EndPush(v.resultFetch.ID)
-	if result.Status == StatusOK || c.now-v.resultFetchStartedAt >= fetchFailureTimeout {
-		v.resultFetchCounts[v.resultFetch.ID] = maxResultFetches
-	} else {
+	switch id := v.resultFetch.ID; {
+	case result.Status == StatusOK:
+		v.resultFetchCounts[id] = maxResultFetches
+	case c.now-v.resultFetchStartedAt >= fetchFailureTimeout || v.resultFetchCounts[id] >= maxResultFetches:
+		v.resultFetchCounts[id] = maxResultFetches
+		v.failedResultCount, v.failedHolders = v.failedResultCount+1, append(v.failedHolders, v.resultFetch.Cells...)
+	default:
 		v.retry.retryAt = c.now + resultFetchDelay
 	}
 	v.resultFetch = nil

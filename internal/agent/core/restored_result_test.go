@@ -1,8 +1,11 @@
 package core_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
+
+	"google.golang.org/protobuf/proto"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
@@ -78,6 +81,29 @@ func TestInventoryFollowsTheFetchOfARequestedResult(t *testing.T) {
 			}
 			h.elapse(second)
 		}
+		h.complete(core.OperationList, core.Result{})
+	}
+}
+
+func TestInventoryAwaitsOneTimeoutForEachHolderAndThreeInAll(t *testing.T) {
+	for holderCount, expectedFetchCount := range map[uint64]int{1: 1, 2: 2, 6: 3} {
+		var objects []proto.Message
+		for id := range uint64(12) {
+			object := newObject(1+id, nil)
+			object.Replicas[0].FetchingResult, object.Replicas[1].FetchingResult = newContent(1, 2), newContent(1, 2)
+			object.Replicas[2].Cell = fmt.Sprint("holder", id%holderCount)
+			objects = append(objects, object)
+		}
+		h := newDisconnectedHarness(t, core.Config{})
+		h.cell.SetSensorLost(false)
+		h.connect(append(objects, inventoryRequest)...)
+
+		for range expectedFetchCount {
+			h.expectNoOperation(core.OperationList)
+			h.elapse(20 * second)
+			h.complete(core.OperationFetch, core.Result{Status: core.StatusLost})
+		}
+
 		h.complete(core.OperationList, core.Result{})
 	}
 }
