@@ -65,7 +65,7 @@ The aim is still missed. Of 8,000 restore seeds from 103000000, 21 failed at 09a
 
 ## For 0.5.0
 
-Six sweeps, of 71,000 seeds from 113000000, ran between the fixes. The aim was 20,000 seeds with nothing but the limit `restore-discards-unreplicated-work`, and **it was missed**.
+Seven sweeps, of 74,000 seeds from 113000000, ran between the fixes. The aim was 20,000 seeds with nothing but the limit `restore-discards-unreplicated-work`, and **it was missed**.
 
 | Seeds | At | Failures | That limit | Others |
 | --- | --- | --- | --- | --- |
@@ -75,6 +75,7 @@ Six sweeps, of 71,000 seeds from 113000000, ran between the fixes. The aim was 2
 | 20,000 from 113030000 | Just before 891f06e9 | 23 | 22 | 1 |
 | 20,000 from 113050000 | Just before adad0cd6 | 36 | 31 | 5 |
 | 5,000 from 113070000 | Just before c04684cc | 9 | 8 | 1 |
+| 3,000 from 113080000 | Just before d1bd61a7 | 2 | 1 | 1 |
 
 A seed counts as that limit if the discarded work is of a claim that does not continue the version that the restore has adopted. A script compared their ancestries; the first two rows go by the messages.
 In 47 of the 53 such seeds of the two largest sweeps, the adopted version is a final failure. The other six include the cost of [keeping a checkpoint](bug-restore-replaces-checkpoint.md).
@@ -86,6 +87,7 @@ In 47 of the 53 such seeds of the two largest sweeps, the adopted version is a f
 | 104012725, 104012793, 113001387, 113001605 | [Rules of the checker](review-of-changed-tests.md#the-checks-of-restores-for-050). Fixed |
 | 104004095, 105000439, 113004195, 113005546, 113025360 | A report of the process before a rollback arrives late, and the claim does not continue its version. The restore has no part in it |
 | 104007981, 104009943, 104014536, 113002510, 113020825 | A claim's point is not recorded at a contact: `returned-work-is-discarded`. In the last, the first contact report is lost, and the second omits the claim |
+| 113080471 | A second rollback after the finish returns a point of the lost history that no inventory had: `rollback-voids-result` |
 | 113023446 | Two rollbacks leave one copy, whose cell is in a gap: `restore-discards-last-copy` |
 | 113066579, 113073059 | Rollbacks erase every mark of the second run's acknowledged failure, and the restore keeps the first run's result. This is the reverse of the limit, with the same inventories |
 | 113053985 | An acknowledged timeout has lost its marks to restarts. An update during the restore raises the limit, so the task goes on from the same state. Not fixed |
