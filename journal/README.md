@@ -907,3 +907,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A negative slack let a profile end after its deadline | [bug-negative-slack-passes-deadline](bug-negative-slack-passes-deadline.md) |
 | A window was advanced and postponed without end | [bug-advanced-window-loops](bug-advanced-window-loops.md) |
 | A stage postponed a program into its cell's maintenance | [bug-postponement-into-maintenance](bug-postponement-into-maintenance.md) |
+| A save postponed a stage beyond the need of its consumer | [bug-save-postpones-needed-stage](bug-save-postpones-needed-stage.md) |
+| An overrun escapes the device and energy quotas (open) | [bug-overrun-exceeds-quotas](bug-overrun-exceeds-quotas.md) |

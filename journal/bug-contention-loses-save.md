@@ -19,8 +19,9 @@ About 45 failing seeds and five real losses were traced. They had no common caus
 | The evicting task waited for a quota, and so kept its victim from the quota for the signal. | A grace period needs only free quota. That replaced a second wait for the same purpose. | Contention 112005082 |
 | An overrun restarted for ever shorter leases before one window. | A program restarts only with 2.5 s for its next save. | Save 101012618 |
 
-Two changes were undone:
+Three changes were undone:
 
+- A task that would evict a lease at once was committed as a due window, so that the repair could shift it and the windows behind it. 301 stops lost work instead of 304, and borrowers got malformed records.
 - A critical task waited for the save of every job whose quota it took. That delays it for a suspension, which seldom loses anything, and contradicts `TestCriticalTaskDoesNotWaitForAJobWhoseQuotaItTakes`.
 - A due window could be postponed by any time. A window without slack then moved by a few milliseconds in each tick (Save 112021568).
 
@@ -28,9 +29,10 @@ Two changes were undone:
 
 | Class | Seeds of the Save workload |
 | --- | --- |
-| The evictor has slack, but no later start: a drain for maintenance begins, or an urgent window follows. The rule does not know either. | 112001827, 112020657, 101017958 |
+| The evictor has slack, but no later start: a drain for maintenance begins, or another window follows at once. This is the largest class. | 112001827, 112020657, 112104928, 112106213 |
 | A job was suspended for a quota, and other tasks hold that when it is evicted. | 112002995, 112011151, 112064162 |
 | Its own deadline or time limit ends the job, and an update then extends that. | 101003884, 112004199, 112064961 |
+| A suspended lease cannot get the power for its signal before a window. | 112105381, 112105845 |
 | Another running job has no slack either. | Contention 112001402 |
 
 Left to try: a task that fits only before a save would end could start that save without a window, and try again at the handoff.
@@ -50,9 +52,26 @@ The losses of 4,000 Save and 4,000 Contention seeds were counted by their excuse
 
 ## Measured
 
+The aim of 20,000 clean seeds of each workload **was missed**. The rule fails about as often as before, but it is stricter, and other changes of the planner came between the sweeps.
+
 | Code | Workload | Seeds | Failed |
 | --- | --- | --- | --- |
 | Before | Save, from 112000000 | 10,000 | 13 |
 | Before | Contention, from 112000000 | 6,000 | 3 |
 | After, with the stricter rule | Save, from 112060000 | 6,000 | 3 |
 | The same | Contention, from 112060000 | 4,000 | 2, of which one breaks the rule on rank and did so before |
+| 4cbbbb8e | Save, from 112100000 | 10,000 | 17: 14 lost work, two broke the rule on rank, and one [looped](bug-advanced-window-loops.md) |
+| The same | Contention, from 112100000 | 10,000 | 1, which lost no work: `renewed window` in 112104643 |
+| The same | Eviction, from 112100000 | 10,000 | 0 |
+| 62171e6a | Contention, from 112110000 | 10,000 | 3. Save time: 112112141, 112114136. Restarts: 112113220 |
+
+Most losses have an excuse, and those fell more. These are the same 1,500 Save seeds from 112200000, directly before and after 6d4e65a2:
+
+| | Before | After |
+| --- | --- | --- |
+| Stops that the rule checks | 5,275 of 6,557 | 5,541 of 6,522 |
+| Those that lose work to an urgent task or to their deadline | 559 | 341 |
+| Tasks that succeed | 28,627 | 28,662 |
+
+Goodput in the evaluator is the same on three waves and a mission, whose jobs are synthetic.
+On real processes, programs lost work 5 times in 8 runs of 120 s before, and 3 times in 4 runs of 100 s after. Each of those three was evicted by a task whose slack was less than the save time, as the manual allows.

@@ -19,7 +19,7 @@ A publication that was in transit during the rise keeps the rise's start. It wou
 An election can still postpone the withdrawal by 2 s, which P2 allows after a lost quorum.
 
 **Test.** `TestReservationsFitARiseThatARampHasJustLowered`, `TestForecastRiseBindsOnlyIfItIsObservedInTime` and `ledger.TestOnlyUnobservedRisesAreBookedLate`.
-Eleven tests and one transcript had jobs run on a rise that nobody published. They now publish it, or expect the later start.
+Eleven tests and one transcript had jobs run on a rise that nobody published. They now publish it, or expect the later start. One required a single decision for a job that spans an eclipse; it now requires exactly two, since the observation advances its resumption.
 
 **Cost.** A window behind an eclipse is announced 2.2 s later, and a task that needs those seconds gets none. A job that waits for a rise is revised once more when it is observed. A platform that is out of contact at the rise uses those seconds only as spare power.
 

@@ -9,7 +9,7 @@
 **Fix.** Each cell has an index of its overruns. A first attempt had cost 0.009 of goodput and saved no more jobs, and was not kept.
 
 **Test.** `TestOverrunWithAWholeLeasePrecedesNewTasks`. `TestOverrunDelaysNoWaitingTask` had passed only because of the bug, since the manual promises that delay.
-It is now `TestOverrunDelaysABacklogOnlyUntilItsPrecedenceEnds`, and allows for four times the job's duration.
+It is now `TestOverrunDelaysOnlyALongBacklogUntilItsPrecedenceEnds`. That keeps the former bound for a short backlog and for critical tasks, and otherwise requires the delay until four times the job's duration, and no more.
 
 ## Measured
 

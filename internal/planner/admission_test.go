@@ -102,6 +102,7 @@ func TestProfileSuspendsAcrossForecastEclipseUnlessForbidden(t *testing.T) {
 	expectEqual(t, "power once the rise is observed", s.sumPower(""), 1600)
 	s.advance(70 * second)
 	s.expectStatus("suspendable", pb.Status_STATUS_SUCCEEDED)
+	expectEqual(t, "decision versions, with that for the observed rise", s.tasks["suspendable"].Decision.Version, 2)
 }
 
 func TestEarliestStartIsAcceptedAndKeepsItsDecision(t *testing.T) {

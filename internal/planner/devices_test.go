@@ -274,3 +274,18 @@ func TestSuggestedPowerCoversTheDevices(t *testing.T) {
 	}
 	require.NoError(t, violation)
 }
+
+func TestOverrunCountsAgainstTheDeviceQuota(t *testing.T) {
+	s := newTestShard(t, 2, 1)
+	s.equipCell("p0-c0", 1, nil)
+	s.equipCell("p1-c0", 1, nil)
+	s.setQuota(&pb.Quota{Tenant: "a", Devices: 1000})
+	s.submit("a/overrun", 100, 2*second, hour, mayOverrun, withDevices(1000), onPlatform("p0"))
+	s.advanceOverruns(longRunTime, 5*second)
+	expectEqual(t, "power of the overrun", s.sumPower("a/overrun"), 100)
+
+	s.submit("a/second", 100, minute, hour, withDevices(1000), onPlatform("p1"))
+	s.advanceOverruns(longRunTime, 10*second)
+
+	require.ExpectedFailure(t, "overrun-exceeds-quotas", checkEqual("power of the tenant's jobs with a device", s.sumPower("a/"), 100))
+}

@@ -59,14 +59,27 @@ func TestOverrunYieldsToAnyTaskAndResumes(t *testing.T) {
 	expectEqual(t, "epoch", s.tasks["a/endless"].Epoch, 1)
 }
 
-func TestOverrunDelaysABacklogOnlyUntilItsPrecedenceEnds(t *testing.T) {
-	const taskCount = 2 * minShortBacklog
-	s := newTestShard(t, 1, 1)
-	s.submit("endless", 1500, 10*second, hour, mayOverrun, asCritical)
-	s.submitMany("waiting", taskCount, 1500, 5*second, hour, asBatch)
-	s.advanceEndless("endless", maxOverrunFactor*10*second+2*second+taskCount*5200)
-	expectEqual(t, "unfinished tasks", len(s.state.Tasks()), 1)
-	expectEqual(t, "power of the overrunning job", s.sumPower("endless"), 1500)
+func TestOverrunDelaysOnlyALongBacklogUntilItsPrecedenceEnds(t *testing.T) {
+	for name, test := range map[string]struct {
+		taskCount     int
+		priority      specOption
+		expectedDelay int64
+	}{
+		"short backlog":  {minShortBacklog - 1, asBatch, 0},
+		"critical tasks": {2 * minShortBacklog, asCritical, 0},
+		"long backlog":   {2 * minShortBacklog, asBatch, (maxOverrunFactor - 1) * 10 * second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newTestShard(t, 1, 1)
+			s.submit("endless", 1500, 10*second, hour, mayOverrun, asCritical)
+			s.submitMany("waiting", test.taskCount, 1500, 5*second, hour, test.priority)
+			s.advanceEndless("endless", 9*second+test.expectedDelay)
+			expectEqual(t, "power of the waiting tasks before the end of the delay", s.sumPower("waiting"), 0)
+			s.advanceEndless("endless", 3*second+int64(test.taskCount)*5200)
+			expectEqual(t, "unfinished tasks", len(s.state.Tasks()), 1)
+			expectEqual(t, "power of the overrunning job", s.sumPower("endless"), 1500)
+		})
+	}
 }
 
 func TestCutShedsOverrunFirst(t *testing.T) {

@@ -84,3 +84,16 @@ func TestSaveWithoutATargetOrPowerDiscardsNoWork(t *testing.T) {
 
 	expectEqual(t, "move", s.describeMove("job"), "no move")
 }
+
+func TestSavePostponesNoStageBeyondTheNeedOfItsConsumer(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	job := s.submit("job", 100, 10*second, hour, mayOverrun, withGracePeriod(30*second), withMemory(cellMemory), onPlatform("p0"))
+	s.submit("producer", 100, 10*second, hour, dependingOn(), withMemory(cellMemory), onPlatform("p0"), startingAt(lifecycle.GetReservationEnd(job)+2*second))
+	s.submit("consumer", 100, 10*second, 45*second, dependingOn("producer"))
+
+	s.advanceOverruns(longRunTime, 20*second)
+
+	if producer := s.tasks["producer"]; !ledger.IsStarted(producer) || lifecycle.GetReservationEnd(producer) > producer.NeededBy {
+		t.Errorf("producer = %v, expected an instance that ends by its needed_by", producer)
+	}
+}

@@ -85,8 +85,9 @@ func findLastStart(now int64, task *ledgerpb.Task) int64 {
 // lacksSlack reports whether half of the task's slack is not worth a wait, so that it must finish no later than it does.
 func lacksSlack(task *ledgerpb.Task) bool { return computeSlack(task)/2 < MinSaveDelay }
 
+// computeSlack returns how much later the task may end, for its deadline and for its consumers.
 func computeSlack(task *ledgerpb.Task) int64 {
-	return task.Spec.Deadline - lifecycle.GetReservationEnd(task)
+	return max(0, ledger.GetTargetFinish(task)-lifecycle.GetReservationEnd(task))
 }
 
 // listShiftedGrants returns the part of the task's reservation that a postponement frees. An instance keeps its footprint.
@@ -147,7 +148,7 @@ func (s *shift) advanceWindow(old *ledgerpb.Task) *ledgerpb.Task {
 func (s *shift) postponeTask(old *ledgerpb.Task) *ledgerpb.Task {
 	s.host.AddCost(2)
 	task, demand := lifecycle.CopyTask(old), s.host.NewDemand(s.now, old)
-	demand.End = min(demand.End, old.Spec.Deadline-min(ReservedSlack, computeSlack(old)/2))
+	demand.End = min(demand.End, lifecycle.GetReservationEnd(old)+computeSlack(old)-min(ReservedSlack, computeSlack(old)/2))
 	if lacksSlack(old) {
 		demand.End = min(demand.End, lifecycle.GetReservationEnd(old))
 	}
