@@ -17,6 +17,7 @@ An independent test of the planner, and reviews of its fixes, left these suspici
 | A reserved window starts on a draining cell | Only if a maintenance drains it, and the window was reserved before. That is documented, and the job is planned around the maintenance. Read in the code. | |
 | A task that waits with `LEDGER_RESTORED` has a false estimate | It has none: no cell has returned when the restore decides. Its message called the last feasible window an estimate, and no longer does. | `convert.TestDecisionOfARestoreClaimsNoEstimate` |
 | Tasks are rejected within 3 s of a deadline that they could meet | Those that were traced had overrun, and were waiting for power again. No task waits in its last 3 s, so that its rejection survives a failover; [a later start was tried](weak-workloads.md). Unchanged. | |
+| The rule on renewed windows fails in about 1 of 1,000 Save seeds | In seed 111003311 at 573139d7, a job was evicted for a window that begins in the same millisecond as the renewed one. It held the memory of both, and got the time to save. The rule allows only an earlier window, so it is probably too strict. Unchanged. | |
 
 The size of `ListDecisions` after a commit loop was not measured, because that loop is fixed.
 

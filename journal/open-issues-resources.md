@@ -13,6 +13,15 @@ Tasks of 900 W and more finish 0.31 of their work in `wave --false-power`, and 0
 
 No gain exceeds the variation between runs. So the time of the reservation is not what they lack. Presumably no cell has such a window before their deadlines, unless started work is dropped.
 Taking the power of [jobs with ample slack](bug-urgent-task-waits-behind-slack.md) did not help either: their share went from 0.55 to 0.56 in the wave, and from 0.57 to 0.54 in the stampede.
+
+Nor is it their rank. On 160 cells with seeds 111000001 to 111000003:
+
+| A standard task of half a cell or more | Its share and the goodput in the wave | In the stampede |
+| --- | --- | --- |
+| Has its usual rank (kept) | 0.57, 0.961 | 0.57, 0.950 |
+| Waits before all others, whatever its tenant's share | 0.57, 0.959 | 0.58, 0.948 |
+| Also reserves and postpones at once | 0.57, 0.957 | 0.63, 0.945 |
+
 `TestLargeTasksFinishAsOftenAsSmallOnesInOverload` is the expected failure.
 
 ## A window lacks unpacked storage
