@@ -36,6 +36,7 @@ And a cell first offered it only to unlikely tasks, but the recent rate of start
 | `sensors` | 0.989 | 0.988 | 0.19 | 0.19 |
 | `mission` | 0.840 | 0.841 | 0.20 | 0.21 |
 
+The planner's time for each task of `pipelines` rose from 167 to 307 µs, and that of `wave` did not rise (one run each, side by side).
 In `pipelines` a task has 2.9 decisions instead of 2.7, and the most of one task rose from 14 to 94. A busy planner adds only a screened search for each retry of an urgent task.
 The first version read every task of a cell at each visit, which raised the ticks of `BenchmarkFleet/wave` from 1.8 or 2.1% of a core to 3.6 or 4.0%. A visit now looks only at slowed jobs and at the index of a recent search, and they take 1.8%. The table is from before that change.
 

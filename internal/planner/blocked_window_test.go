@@ -65,3 +65,17 @@ func TestCriticalTaskThatAwaitsAnExitForItsQuotaEvictsAJobThatIsExtendedInstead(
 		s.expectStatus("critical", pb.Status_STATUS_SUCCEEDED)
 	}
 }
+
+func TestCriticalWindowKeepsItsMarginAlthoughABacklogHasGrown(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.hasManualExits = true
+	job := s.submit("job", 100, 10*second, hour, asProgram, withMemory(cellMemory), onPlatform("p0"), func(spec *pb.Spec) { spec.MaxDuration = minute })
+	s.submit("other/window", 100, 20*second, 30600, asProgram, asCritical, withMemory(cellMemory), onPlatform("p0"))
+	s.submitMany("backlog", 2*minShortBacklog, 1800, minute, hour, asBatch, onPlatform("p1"))
+	s.advance(10 * second)
+
+	s.execute(s.newProgressCommand(job, job.Spec.Power*job.Spec.Duration))
+	s.advance(2 * second)
+
+	s.expectStatus("other/window", pb.Status_STATUS_STARTED)
+}

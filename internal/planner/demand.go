@@ -45,6 +45,9 @@ func (p *Planner) newDemand(now int64, task *ledgerpb.Task, remainingWork int64)
 	if task.StartedAt != 0 {
 		margin = min(p.margins.ComputeFinishMargin(task), max(0, slack-padding)/2)
 	}
+	if ledger.HasAdvanceReservation(task) { // A margin that has grown since must not keep it from replacing that window.
+		margin = min(margin, max(lifecycle.MinFinishMargin, spec.Deadline-lifecycle.GetReservationEnd(task)))
+	}
 	padding += min(p.limitPadding(task, p.margins.GetExtraPadding(spec)), max(0, slack-margin-padding)/2)
 	return timeline.Demand{
 		Load: lifecycle.GetLoad(spec), MinPower: spec.MinPower, Work: remainingWork + computeWork(spec, padding),
