@@ -193,3 +193,9 @@ An independent tester found four changes less strict.
 
 It required that a holder's report commits a result during the gap of the job's cell. That described one remedy, which P3 forbids, and not the behavior: it fails with the fix too.
 [The fix](bug-result-waits-an-orbit.md) lets the holder take the copy, so the job's own cell reports all receipts in the same contact. Tests of the agent and the transport replace it. The developer of the fix wrote this, and nobody has reviewed it.
+
+## The tests of ample slack
+
+| Test | Change | Why |
+| --- | --- | --- |
+| `TestLargeTaskIsPlacedBeforeTheHorizonOpens` | Its running jobs are due in 15 minutes instead of an hour. | With an hour they have [ample slack](bug-urgent-task-waits-behind-slack.md), so all three waiters start at once, the two controls too. With 15 minutes, only the rule that it tests can start one. Its assertions are unchanged. Only its author has read this. |
