@@ -910,3 +910,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A save postponed a stage beyond the need of its consumer | [bug-save-postpones-needed-stage](bug-save-postpones-needed-stage.md) |
 | An overrun escapes the device and energy quotas (open) | [bug-overrun-exceeds-quotas](bug-overrun-exceeds-quotas.md) |
 | A critical task could not replace its blocked window | [bug-grown-margin-blocks-window](bug-grown-margin-blocks-window.md) |
+| A suggested power was refused if the task had a `min-power` | [bug-suggestion-omits-min-power](bug-suggestion-omits-min-power.md) |

@@ -199,3 +199,8 @@ It required that a holder's report commits a result during the gap of the job's 
 | Test | Change | Why |
 | --- | --- | --- |
 | `TestLargeTaskIsPlacedBeforeTheHorizonOpens` | Its running jobs are due in 15 minutes instead of an hour. | With an hour they have [ample slack](bug-urgent-task-waits-behind-slack.md), so all three waiters start at once, the two controls too. With 15 minutes, only the rule that it tests can start one. Its assertions are unchanged. Only its author has read this. |
+
+## A booking behind a save
+
+`TestOverrunSavesBeforeABookingAfterAnySuspension` lets the booking start 900 ms later if the job's save is still within its grace period. That is looser, and is the [intended change](bug-short-lease-loses-work.md): a window gives part of its slack to a save in progress.
+A second developer read it: the allowance applies only in that case, the booking still meets its deadline, and the other assertions are unchanged.

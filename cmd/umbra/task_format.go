@@ -144,7 +144,7 @@ func addDecisionFields(rows *table, decision *umbrav1.Decision, now time.Time) {
 		}
 	}
 	if suggestion := decision.GetSuggestion(); suggestion.GetPowerWatts() > 0 {
-		rows.addField("Would fit", fmt.Sprintf("--power %sW", units.FormatNumber(suggestion.PowerWatts, 3)))
+		rows.addField("Would fit", fmt.Sprintf("--power %sW, with no higher --min-power", units.FormatNumber(suggestion.PowerWatts, 3)))
 	}
 	if deadline := decision.GetSuggestion().GetDeadline(); deadline != nil {
 		roundedUp := deadline.AsTime().Add(time.Second - 1)

@@ -75,7 +75,7 @@ func testSubmitAndWait(t *testing.T) {
 	deadline := formatTime(parseTaskLines(t, expectCommand(t, "task get once --json", 0))[0].Spec.Deadline)
 	expectCommand(t, "task submit --id once"+shortTask+" --deadline 5h", 0, "deadline was not changed, and remains "+deadline)
 	expectCommand(t, "task submit --id once"+longTask, exitFailure, `submit "once"`)
-	expectCommand(t, "task submit"+shortTask+" --power 5kW", exitTaskFailed, "EXCEEDS_CELL_CAPACITY", "5000W requested", "Would fit: --power")
+	expectCommand(t, "task submit"+shortTask+" --power 5kW", exitTaskFailed, "EXCEEDS_CELL_CAPACITY", "5000W requested", "Would fit: --power", "with no higher --min-power")
 	expectCommand(t, "task submit"+shortTask+" --min-power 1kW", exitUsage, "min_power_watts")
 	expectCommand(t, "task plan --id planned"+longTask+" --deadline 30m", exitTaskFailed, "DEADLINE_UNREACHABLE", "Would fit: --deadline")
 	expectCommand(t, "task get planned", exitNotFound)

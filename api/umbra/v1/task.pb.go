@@ -1590,7 +1590,8 @@ func (x *Change) GetGranted() float64 {
 
 // Suggestion lists changes to a request, each of which alone would make it fit.
 type Suggestion struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A draw that would fit. It replaces min_power_watts too, which it is always below.
 	PowerWatts    float64                `protobuf:"fixed64,1,opt,name=power_watts,json=powerWatts,proto3" json:"power_watts,omitempty"`
 	Deadline      *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
