@@ -204,3 +204,10 @@ It required that a holder's report commits a result during the gap of the job's 
 
 `TestOverrunSavesBeforeABookingAfterAnySuspension` lets the booking start 900 ms later if the job's save is still within its grace period. That is looser, and is the [intended change](bug-short-lease-loses-work.md): a window gives part of its slack to a save in progress.
 A second developer read it: the allowance applies only in that case, the booking still meets its deadline, and the other assertions are unchanged.
+
+## Changes that only their authors have read
+
+- The narrowed checks of restores above, and the bound on a postponed start in the schedules' rule against two specs.
+- Two tests of failed saves, whose trigger is now a removed file above half of `state`, and the lender's test, which had asserted its bug.
+- Eleven tests of forecast rises, which now publish the rise or expect the later start.
+- `TestServerThatReturnsToTheFirstReleaseIsCheckedAgain`, which [waits for the disconnection](bug-release-test-races-reconnection.md).
